@@ -120,13 +120,13 @@ Future<Result<Transaction>> check_tombstones(Operation& operation, std::string k
 void mark_deleted_name(const ManagerContext& context, const std::string& key,
                        Transaction& transaction) {
   if (const MetadataHistory& history = context.store.get_history();
-      history.generation.is_unproven()) {
+      history.generation.is_unverified()) {
     transaction.mutations.push_back({make_deleted_name_key(key), std::to_string(history.revision)});
   }
 }
 
 Future<Status> validate_absence(ManagerContext& context, std::string key) {
-  if (!context.store.get_history().generation.is_unproven()) {
+  if (!context.store.get_history().generation.is_unverified()) {
     co_return Status();
   }
   Transaction transaction{.comparisons = {{key, context.cache.get_entry_revision(key)}}};
@@ -142,7 +142,7 @@ Future<Status> validate_absence(ManagerContext& context, std::string key) {
       std::ranges::count(bucket->tombstones(), key, &proto::TombstoneRecord::Tombstone::key) > 0;
   const bool were_refusals_deleted =
       cache.get_entry_revision(kDeletionKey) != 0 &&
-      std::ranges::none_of(std::views::values(cache.get_volumes()), is_unproven);
+      std::ranges::none_of(std::views::values(cache.get_volumes()), is_unverified);
   if (is_repeated) {
     co_return Status();
   }

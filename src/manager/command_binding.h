@@ -24,7 +24,7 @@ Future<Result<Revision>> commit_deletion(ManagerContext& context, std::string ke
 // check valid.
 Future<Result<Transaction>> check_tombstones(Operation& operation, std::string key);
 
-// In an unproven generation, makes `transaction` keep every lift from using the name `key` (I22).
+// In an unverified generation, makes `transaction` keep every lift from using the name `key` (I22).
 void mark_deleted_name(const ManagerContext& context, const std::string& key,
                        Transaction& transaction);
 

@@ -15,7 +15,7 @@
 #include "manager/images/snapshot_references.h"
 #include "manager/keys/key_commands.h"
 #include "manager/keys/master_keys.h"
-#include "manager/nodes/connection_keeper.h"
+#include "manager/nodes/connection_maintainer.h"
 #include "manager/nodes/drive_commands.h"
 #include "manager/nodes/node_commands.h"
 #include "manager/nodes/revocation_commands.h"
@@ -86,10 +86,10 @@ class ActiveManager final : public Manager {
     rpc_server_->report_certificate_lifetime(network);
     rpc_server_->start(std::move(listener));
     registration_ = register_in_each_generation(options);
-    connection_keeper_ = keep_host_connections(context_);
+    connection_maintainer_ = keep_host_connections(context_);
     snapshot_collection_ = collect_snapshots_continuously(services_);
     snapshot_schedules_ = run_snapshot_schedules(services_);
-    keeper_changes_ = context_.replicas.change_keepers_continuously();
+    replica_node_changes_ = context_.replicas.change_replica_nodes_continuously();
   }
 
   // The server's handlers use the placement controller, which needs the server to be constructed.
@@ -342,10 +342,10 @@ class ActiveManager final : public Manager {
   Future<> reference_maintenance_;
   Converter converter_{services_};
   Future<> registration_;
-  Future<> connection_keeper_;
+  Future<> connection_maintainer_;
   Future<> snapshot_collection_;
   Future<> snapshot_schedules_;
-  Future<> keeper_changes_;
+  Future<> replica_node_changes_;
 };
 
 }  // namespace

@@ -4,9 +4,9 @@ namespace twinblk::qos {
 namespace {
 
 // A rebuild uses as much again at its sources.
-constexpr double kFloorFraction = 0.1;
-constexpr double kMinFloorIops = 64;
-// In multiples of a volume's weight with the same floor.
+constexpr double kReservationFraction = 0.1;
+constexpr double kMinReservationIops = 64;
+// In multiples of a volume's weight with the same reservation.
 constexpr double kWeightFactor = 2;
 // Reads choose among replicas, so a source can move the volumes' load to other shards.
 constexpr double kSourceDivisor = 24;
@@ -36,11 +36,11 @@ void BackgroundPacer::charge_transfer(std::uint64_t cost, BackgroundCongestion s
 
 RequestTag BackgroundPacer::charge_cost(std::uint64_t cost) {
   const BackgroundCongestion local = get_local_congestion();
-  const double floor_iops =
-      std::max(kMinFloorIops, kFloorFraction * scheduler_.update_price().get_capacity_iops());
-  pacer_.set_options({.paid_iops = floor_iops, .weight = kWeightFactor * floor_iops});
+  const double reservation_iops = std::max(
+      kMinReservationIops, kReservationFraction * scheduler_.update_price().get_capacity_iops());
+  pacer_.set_options({.paid_iops = reservation_iops, .weight = kWeightFactor * reservation_iops});
   const double price = std::max(compute_price(local), compute_price(source_) / kSourceDivisor);
-  // This floor is a share of the capacity, so the divisor of the paid rates does not apply.
+  // This reservation is a share of the capacity, so the divisor of the paid rates does not apply.
   const Congestion congestion{price};
   return {.slack = pacer_
                        .charge_request(Traffic::kRead, static_cast<double>(cost), congestion,

@@ -14,8 +14,8 @@ struct BackgroundCongestion {
   bool is_congested() const { return spare_fraction < 1; }
 };
 
-// Paces a shard's catch-up, repair and scrub like one volume. Its floor is a tenth of the shard's
-// capacity, and it gets spare capacity for as long as the volumes do.
+// Paces a shard's catch-up, repair and scrub like one volume. Its reservation is a tenth of the
+// shard's capacity, and it gets spare capacity for as long as the volumes do.
 class BackgroundPacer {
  public:
   BackgroundPacer(EventLoop& loop, DeviceScheduler& scheduler)

@@ -55,7 +55,7 @@ void CongestionTable::record_signal(std::uint32_t shard_id, Congestion congestio
 RequestTag CongestionTable::complete_tag(std::uint32_t shard_id, double cost, RequestTag tag,
                                          TimePoint now) {
   const Entry entry = get_entry(shard_id, now);
-  tag.floor_pressure = now < pressure_expiry_ ? pressure_ : 0;
+  tag.reservation_pressure = now < pressure_expiry_ ? pressure_ : 0;
   tag.delayed_fraction = entry.delayed_fraction;
   latency_price_.record_request(cost, tag, entry.congestion.price, now);
   return tag;

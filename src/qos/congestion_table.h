@@ -22,7 +22,7 @@ class CongestionTable {
   };
 
   void record_response(const Response& response, VolumePacer& pacer, TimePoint now);
-  // For a response whose latency says nothing about the volumes' floors.
+  // For a response whose latency says nothing about the volumes' reservations.
   void record_signal(std::uint32_t shard_id, Congestion congestion, TimePoint now);
   // Accounts for a request to `shard_id`, and returns `tag` with this host's view of the latency.
   RequestTag complete_tag(std::uint32_t shard_id, double cost, RequestTag tag, TimePoint now);

@@ -82,8 +82,8 @@ TimePoint DeviceScheduler::start_waiters(TimePoint now) {
     std::ranges::pop_heap(waiters, std::greater());
     Waiter& waiter = waiters.back();
     direction->quota.record_start(
-        waiter.operation.cost, price_.get_congestion().floor_divisor > kOversubscribedFloorDivisor,
-        now);
+        waiter.operation.cost,
+        price_.get_congestion().reservation_divisor > kOversubscribedReservationDivisor, now);
     waiting_read_cost_ -= waiter.operation.is_write ? 0 : waiter.operation.cost;
     ++active_count_;
     waiter.start.set_value(depth_.record_start(waiter.operation, now));

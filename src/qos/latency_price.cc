@@ -26,13 +26,13 @@ constexpr double kRecoverySeconds = 0.1;
 
 void LatencyPrice::record_request(double cost, const RequestTag& tag, double other_price,
                                   TimePoint now) {
-  if (price_ == 0 && pressure_ <= 1 && tag.floor_pressure <= 1) {
+  if (price_ == 0 && pressure_ <= 1 && tag.reservation_pressure <= 1) {
     interval_start_ = now;
     return;
   }
   traffic_.add_request(cost, tag);
   delayed_cost_ += cost * tag.delayed_fraction;
-  pressure_ = std::max(pressure_, tag.floor_pressure);
+  pressure_ = std::max(pressure_, tag.reservation_pressure);
   if (now - interval_start_ >= kInterval && traffic_.cost > 0) {
     finish_interval(other_price, now);
   }

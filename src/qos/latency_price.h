@@ -5,9 +5,9 @@
 namespace twinblk::qos {
 
 // A price for queues that no DeviceScheduler sees: in the network, in front of a busy thread or
-// inside a device. It rises while the latency keeps a volume from its floor, then returns almost
-// to its earlier value and falls from there at an increasing speed. It never reduces a floor. It
-// performs no I/O and needs no timer.
+// inside a device. It rises while the latency keeps a volume from its reservation, then returns
+// almost to its earlier value and falls from there at an increasing speed. It never reduces a
+// reservation. It performs no I/O and needs no timer.
 class LatencyPrice {
  public:
   // `other_price` is the price that this one has to exceed in order to slow the request's volume.

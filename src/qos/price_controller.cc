@@ -21,16 +21,17 @@ constexpr double kMinTargetOperationCount = 8;
 constexpr double kProportionalWriteFactor = 0.3;
 constexpr double kIntegralWriteFactor = 0.12;
 constexpr double kMaxStep = 0.7;
-constexpr double kMaxFloorStep = 0.1;
+constexpr double kMaxReservationStep = 0.1;
 
-// Floors shrink once the spare share is below this fraction of the traffic.
+// Reservations shrink once the spare share is below this fraction of the traffic.
 constexpr double kMinSpareFraction = 0.03;
 // The backlog's noise must not raise the signals far below the target. In multiples of the target:
-constexpr double kMinFloorBacklog = 1;
+constexpr double kMinReservationBacklog = 1;
 constexpr double kMinPriceBacklog = 0.5;
 constexpr double kMinSensitivity = 0.3;
-// Spare requests that were sent at a lower price leave a backlog. It lowers no floor while it falls
-// by this fraction of the capacity over kDrainSeconds. One of reads must last kMinOverloadSeconds.
+// Spare requests that were sent at a lower price leave a backlog. It lowers no reservation while it
+// falls by this fraction of the capacity over kDrainSeconds. One of reads must last
+// kMinOverloadSeconds.
 constexpr double kMinDrainFraction = 0.1;
 constexpr double kDrainSeconds = 0.15;
 constexpr double kMinOverloadSeconds = 0.3;
@@ -39,7 +40,7 @@ constexpr double kMinOverloadSeconds = 0.3;
 constexpr double kStarvationStartFraction = 0.9;
 constexpr double kStarvationEndFraction = 0.7;
 constexpr double kStarvationSeconds = 1;
-constexpr double kStarvationDivisor = 1.01 * kOversubscribedFloorDivisor;
+constexpr double kStarvationDivisor = 1.01 * kOversubscribedReservationDivisor;
 
 }  // namespace
 
@@ -72,8 +73,8 @@ void PriceController::record_completion(double cost) {
 void PriceController::finish_interval() {
   if (interval_.unsaturated_seconds >= kIdleIntervalSeconds) {
     // Under a high divisor, a short idle time does not mean that the overload has ended.
-    congestion_.floor_divisor /= 2;
-    congestion_ = congestion_.floor_divisor > 1 ? congestion_ : Congestion();
+    congestion_.reservation_divisor /= 2;
+    congestion_ = congestion_.reservation_divisor > 1 ? congestion_ : Congestion();
   }
   // A device that completes nothing is stalled, and no price would help it.
   if (interval_.completed_count > 0 && interval_.busy_seconds > 0) {
@@ -98,7 +99,7 @@ void PriceController::finish_interval() {
 }
 
 double PriceController::get_reported_divisor() const {
-  return std::max(congestion_.floor_divisor, has_starved_readers_ ? kStarvationDivisor : 1);
+  return std::max(congestion_.reservation_divisor, has_starved_readers_ ? kStarvationDivisor : 1);
 }
 
 void PriceController::update_reader_starvation() {
@@ -139,37 +140,39 @@ double PriceController::compute_step() {
          tuning.idle_gain * interval_.unsaturated_seconds / interval_.seconds;
 }
 
-// Returns true if the floors themselves exceed the capacity.
+// Returns true if the reservations themselves exceed the capacity.
 bool PriceController::update_overload() {
   const bool is_overloaded =
-      spare_fraction_ < 2 * kMinSpareFraction && relative_backlog_ > kMinFloorBacklog;
+      spare_fraction_ < 2 * kMinSpareFraction && relative_backlog_ > kMinReservationBacklog;
   overload_seconds_ = std::clamp(overload_seconds_ + (is_overloaded ? 1 : -1) * interval_.seconds,
                                  0.0, kMinOverloadSeconds);
-  const bool is_lasting = congestion_.floor_divisor > 1 || overload_seconds_ >= kMinOverloadSeconds;
+  const bool is_lasting =
+      congestion_.reservation_divisor > 1 || overload_seconds_ >= kMinOverloadSeconds;
   return is_overloaded && !is_backlog_draining_ && (is_lasting || !is_read_backlog_dominant_);
 }
 
 // Lowers the volumes' rates by about the fraction `step`.
 void PriceController::apply_step(double step) {
   double& price = congestion_.price;
-  double& floor_divisor = congestion_.floor_divisor;
+  double& reservation_divisor = congestion_.reservation_divisor;
   // Only paced spare traffic responds to the price, so a small share needs a larger change.
   double price_step = std::clamp(step / std::max(sensitivity_, kMinSensitivity), -kMaxStep,
                                  relative_backlog_ > kMinPriceBacklog ? kMaxStep : 0);
-  const bool may_reduce_floors = update_overload();
-  if (floor_divisor > 1 || (step > 0 && spare_fraction_ < kMinSpareFraction)) {
+  const bool may_reduce_reservations = update_overload();
+  if (reservation_divisor > 1 || (step > 0 && spare_fraction_ < kMinSpareFraction)) {
     // Spare traffic gives way first, for example after a volume with a far higher weight starts.
-    const double floor_step = std::clamp(get_tuning().drive.divisor_gain * step, -kMaxStep,
-                                         may_reduce_floors ? kMaxFloorStep : 0);
-    floor_divisor = std::clamp(floor_divisor * std::exp(floor_step), 1.0, kMaxFloorDivisor);
+    const double reservation_step = std::clamp(get_tuning().drive.divisor_gain * step, -kMaxStep,
+                                               may_reduce_reservations ? kMaxReservationStep : 0);
+    reservation_divisor =
+        std::clamp(reservation_divisor * std::exp(reservation_step), 1.0, kMaxReservationDivisor);
   }
   // These hold the price where it just removes the spare traffic, so that it can fall quickly.
-  if (floor_divisor > 1 || spare_fraction_ < kMinSpareFraction / 4) {
+  if (reservation_divisor > 1 || spare_fraction_ < kMinSpareFraction / 4) {
     price_step = std::clamp(std::log(spare_fraction_ / (kMinSpareFraction / 2)) / 3, -4 * kMaxStep,
                             kMaxStep);
   }
   price = std::clamp(price * std::exp(price_step), min_price_, kMaxPrice);
-  if (price == min_price_ && relative_backlog_ < 1 && floor_divisor == 1) {
+  if (price == min_price_ && relative_backlog_ < 1 && reservation_divisor == 1) {
     price = 0;
   }
 }

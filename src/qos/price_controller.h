@@ -30,15 +30,15 @@ class PriceController {
   // The price is the higher of this controller's and the LatencyPrice.
   Congestion get_congestion() const {
     return {std::max(congestion_.price, latency_price_.get_price(time_)),
-            congestion_.floor_divisor};
+            congestion_.reservation_divisor};
   }
-  // The share of the volumes' rates that is above their floors; one at a zero price.
+  // The share of the volumes' rates that is above their reservations; one at a zero price.
   double get_spare_fraction() const { return get_congestion().price > 0 ? spare_fraction_ : 1; }
   // Paid I/Os per second of work. It understates a parallel device that is lightly loaded.
   double get_capacity_iops() const { return capacity_iops_; }
-  // The floor divisor, for reports. It also exceeds kOversubscribedFloorDivisor while volumes below
-  // their floors keep the read queue occupied, because their queue depths may keep that backlog too
-  // short to raise it.
+  // The reservation divisor, for reports. It also exceeds kOversubscribedReservationDivisor while
+  // volumes below their reservations keep the read queue occupied, because their queue depths may
+  // keep that backlog too short to raise it.
   double get_reported_divisor() const;
 
  private:
@@ -48,7 +48,7 @@ class PriceController {
     double busy_seconds = 0;
     double unsaturated_seconds = 0;
     double read_waiting_seconds = 0;
-    double lagging_cost = 0;  // Of the requests of volumes that are below their floors.
+    double lagging_cost = 0;  // Of the requests of volumes that are below their reservations.
     double read_backlog_integral = 0;
     double write_backlog_integral = 0;
     double completed_cost = 0;

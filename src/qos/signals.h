@@ -13,14 +13,14 @@
 
 namespace twinblk::qos {
 
-// How far a volume's floor clock may lag behind the present, and run ahead of it.
+// How far a volume's reservation clock may lag behind the present, and run ahead of it.
 inline constexpr Duration kMinSlack = std::chrono::milliseconds(-100);
 inline constexpr Duration kMaxSlack = std::chrono::milliseconds(25);
-inline constexpr double kMaxFloorDivisor = 256;
+inline constexpr double kMaxReservationDivisor = 256;
 // Lower divisors are transient.
-inline constexpr double kOversubscribedFloorDivisor = 1.1;
+inline constexpr double kOversubscribedReservationDivisor = 1.1;
 inline constexpr double kMaxPrice = 1e30;
-inline constexpr double kMaxFloorPressure = 64;
+inline constexpr double kMaxReservationPressure = 64;
 
 // In paid I/Os. A fast device takes the largest unit in one operation.
 inline constexpr std::uint64_t kMaxSliceCost = 512;
@@ -47,15 +47,16 @@ struct RequestTag {
   Duration slack = kMaxSlack;
   // The volume's weight divided by its rate. A much lower price does not slow it.
   double neutral_price = 0;
-  // The share of the volume's allowed rate that is above its floor.
+  // The share of the volume's allowed rate that is above its reservation.
   double spare_fraction = 0;
   // It uses its whole allowed rate, so a change of the price changes its traffic.
   bool is_paced = false;
-  // Above one while the latency keeps a volume of this host from its floor; see FloorMonitor.
-  double floor_pressure = 0;
+  // Above one while the latency keeps a volume of this host from its reservation; see
+  // ReservationMonitor.
+  double reservation_pressure = 0;
   // The share of the shard's recent responses to this host that were late.
   double delayed_fraction = 0;
-  // Of a read: the highest latency at which the volume's outstanding reads reach its floor.
+  // Of a read: the highest latency at which the volume's outstanding reads reach its reservation.
   Duration latency_budget = kMaxSlack;
   // No guest pays for the request, so the reported capacity excludes it.
   bool is_overhead = false;
@@ -73,7 +74,7 @@ struct RequestTag {
                    clamp_signal(request.neutral_price(), 0, kMaxPrice),
                    clamp_signal(request.spare_fraction(), 0, 1),
                    request.is_paced(),
-                   clamp_signal(request.floor_pressure(), 0, kMaxFloorPressure),
+                   clamp_signal(request.reservation_pressure(), 0, kMaxReservationPressure),
                    clamp_signal(request.delayed_fraction(), 0, 1)};
     if constexpr (requires { request.latency_budget_us(); }) {
       tag.latency_budget = std::chrono::microseconds(request.latency_budget_us());
@@ -96,7 +97,7 @@ struct RequestTag {
     if constexpr (requires { request.is_overhead(); }) {
       request.set_is_overhead(is_overhead);
     }
-    request.set_floor_pressure(static_cast<float>(floor_pressure));
+    request.set_reservation_pressure(static_cast<float>(reservation_pressure));
     request.set_delayed_fraction(static_cast<float>(delayed_fraction));
   }
 };
@@ -129,16 +130,16 @@ struct TrafficMix {
 };
 
 // From a storage shard, with each response. A volume may send
-// paid_iops / floor_divisor + weight / price paid I/Os a second.
+// paid_iops / reservation_divisor + weight / price paid I/Os a second.
 struct Congestion {
-  double price = 0;          // Zero while the shard has unused capacity.
-  double floor_divisor = 1;  // Above one only while the floors exceed its capacity.
-  Duration residence{};      // The time that the request spent on the shard.
+  double price = 0;                // Zero while the shard has unused capacity.
+  double reservation_divisor = 1;  // Above one only while the reservations exceed its capacity.
+  Duration residence{};            // The time that the request spent on the shard.
 
   template <typename Response>
   static Congestion decode(const Response& response) {
     return {clamp_signal(response.price(), 0, kMaxPrice),
-            clamp_signal(response.floor_divisor(), 1, kMaxFloorDivisor),
+            clamp_signal(response.reservation_divisor(), 1, kMaxReservationDivisor),
             std::chrono::microseconds(response.residence_us())};
   }
   template <typename Response>
@@ -146,7 +147,7 @@ struct Congestion {
     response.set_residence_us(static_cast<std::uint32_t>(residence / std::chrono::microseconds(1)));
     if (price > 0) {
       response.set_price(static_cast<float>(price));
-      response.set_floor_divisor(static_cast<float>(floor_divisor));
+      response.set_reservation_divisor(static_cast<float>(reservation_divisor));
     }
   }
 };

@@ -82,8 +82,8 @@ void VolumePacer::set_options(const PacerOptions& options) {
 
 double VolumePacer::get_overhead_fraction() const {
   return std::clamp(
-      (kMaxOverheadDivisor - floor_divisor_) / (kMaxOverheadDivisor - kFullOverheadDivisor), 0.0,
-      1.0);
+      (kMaxOverheadDivisor - reservation_divisor_) / (kMaxOverheadDivisor - kFullOverheadDivisor),
+      0.0, 1.0);
 }
 
 double VolumePacer::get_reserved_iops() const {
@@ -116,18 +116,18 @@ void VolumePacer::update_lookup_ratio(TimePoint now) {
 void VolumePacer::charge_image_reads(double cost, TimePoint now) {
   // These reads do not wait for the debt, so it needs a bound.
   if (std::min(reserved_clock_, spare_clock_) < now + kCredit) {
-    charge_request(Traffic::kRead, cost, {mean_price_, floor_divisor_}, now);
+    charge_request(Traffic::kRead, cost, {mean_price_, reservation_divisor_}, now);
   }
 }
 
 double VolumePacer::get_target_iops(TimePoint now) const {
-  const double allowed_iops = get_reserved_iops() / floor_divisor_ +
+  const double allowed_iops = get_reserved_iops() / reservation_divisor_ +
                               options_.weight / std::max(write_price_, 1 / kMaxPrice);
   return std::clamp(allowed_iops, get_iops(now), kPeakRateFactor * get_iops(now));
 }
 
 double VolumePacer::get_neutral_price(TimePoint now) const {
-  return options_.weight / std::max(get_reserved_iops() / floor_divisor_, get_iops(now));
+  return options_.weight / std::max(get_reserved_iops() / reservation_divisor_, get_iops(now));
 }
 
 Future<VolumePacer::Turn> VolumePacer::acquire_turn(Traffic traffic) {
@@ -139,8 +139,9 @@ Future<VolumePacer::Turn> VolumePacer::acquire_turn(Traffic traffic) {
 RequestTag VolumePacer::charge_request(Traffic traffic, double cost, Congestion congestion,
                                        TimePoint now) {
   const double paid_seconds = cost / (get_tuning().pacing.reservation_margin * get_reserved_iops());
-  const Duration reserved_time = to_duration(std::min(
-      paid_seconds * congestion.floor_divisor, std::max(paid_seconds, kMaxReservedDebtSeconds)));
+  const Duration reserved_time =
+      to_duration(std::min(paid_seconds * congestion.reservation_divisor,
+                           std::max(paid_seconds, kMaxReservedDebtSeconds)));
   if (now != charge_time_) {
     const Duration gap = now - charge_time_;
     credit_limit_ =
@@ -150,8 +151,9 @@ RequestTag VolumePacer::charge_request(Traffic traffic, double cost, Congestion 
     spare_clock_ = std::max(spare_clock_, oldest_credit);
     const Duration reserved_credit =
         options_.is_write_urgent ? std::max(kCredit, 2 * batch_latency_) : kCredit;
-    reserved_clock_ = std::max(
-        reserved_clock_, congestion.floor_divisor > 1 ? oldest_credit : now - reserved_credit);
+    reserved_clock_ =
+        std::max(reserved_clock_,
+                 congestion.reservation_divisor > 1 ? oldest_credit : now - reserved_credit);
     charge_time_ = now;
   }
   if (reserved_clock_ <= std::max(now, spare_clock_)) {
@@ -184,7 +186,7 @@ RequestTag VolumePacer::charge_request(Traffic traffic, double cost, Congestion 
     write_balance_ += cost * (is_read ? write_share : write_share - 1);
     write_balance_ = std::clamp(write_balance_, -limit, limit);
   }
-  floor_divisor_ += (congestion.floor_divisor - floor_divisor_) / 32;
+  reservation_divisor_ += (congestion.reservation_divisor - reservation_divisor_) / 32;
   meter_.record_amount(cost, now);
   if (!is_read) {
     write_meter_.record_amount(cost, now);
@@ -194,7 +196,7 @@ RequestTag VolumePacer::charge_request(Traffic traffic, double cost, Congestion 
   }
   // A read can avoid an expensive shard, but destage cannot: the mean price sets its rate.
   const double reserved_price =
-      (is_read ? congestion.price : write_price_) * get_reserved_iops() / floor_divisor_;
+      (is_read ? congestion.price : write_price_) * get_reserved_iops() / reservation_divisor_;
   // A volume with few outstanding reads needs a low latency for its rate, even above its
   // reservation.
   const Duration budget = is_read ? std::min(compute_read_budget(cost, 1), kMaxSlack) : kMaxSlack;
@@ -213,7 +215,7 @@ RequestTag VolumePacer::charge_request(Traffic traffic, double cost, Congestion 
 
 void VolumePacer::advance_guest_clock(double cost, TimePoint now) {
   // Half of the spare rate is the guest's, and the other half reduces the backlog.
-  const double iops = kGuestReservationMargin * get_reserved_iops() / floor_divisor_ +
+  const double iops = kGuestReservationMargin * get_reserved_iops() / reservation_divisor_ +
                       options_.weight / (2 * std::max(mean_price_, 1 / kMaxPrice));
   guest_clock_ = std::min(std::max(guest_clock_, now - kCredit) + to_duration(cost / iops),
                           now + std::max(kMaxGuestLead, to_duration(kMinGuestLeadCost / iops)));
@@ -231,7 +233,7 @@ Duration VolumePacer::compute_read_budget(double cost, std::size_t unsent_count)
 }
 
 Duration VolumePacer::compute_budget(double outstanding_cost) const {
-  return to_duration(outstanding_cost * floor_divisor_ / get_reserved_iops());
+  return to_duration(outstanding_cost * reservation_divisor_ / get_reserved_iops());
 }
 
 void VolumePacer::start_batch(TimePoint now) {
@@ -244,7 +246,7 @@ void VolumePacer::finish_batch(TimePoint now) {
   urgent_batch_end_ = options_.is_write_urgent ? std::optional(now) : std::nullopt;
 }
 
-double VolumePacer::record_response(Traffic traffic, double cost, FloorMonitor::Sample sample,
+double VolumePacer::record_response(Traffic traffic, double cost, ReservationMonitor::Sample sample,
                                     TimePoint now) {
   if (traffic == Traffic::kRead) {
     read_concurrency_.record_response(sample.latency, active_read_count_, now);
@@ -279,7 +281,7 @@ bool VolumePacer::has_waiter(Traffic traffic) {
 double VolumePacer::get_window_cost() const {
   return std::max(
       {static_cast<double>(kMinReadWindowCost),
-       get_reserved_iops() / floor_divisor_ * to_seconds(get_tuning().pacing.reserved_window),
+       get_reserved_iops() / reservation_divisor_ * to_seconds(get_tuning().pacing.reserved_window),
        get_iops(loop_.get_time()) * to_seconds(get_tuning().pacing.spare_window)});
 }
 
@@ -295,9 +297,8 @@ void VolumePacer::release_read_window(std::uint64_t cost) {
 }
 
 std::uint64_t VolumePacer::get_max_read_cost(TimePoint now) const {
-  return std::max(
-      kMinReadPieceCost,
-      std::bit_floor(static_cast<std::uint64_t>(get_iops(now) * to_seconds(kReadPieceDuration))));
+  return std::max(kMinReadPieceCost, std::bit_reservation(static_cast<std::uint64_t>(
+                                         get_iops(now) * to_seconds(kReadPieceDuration))));
 }
 
 TimePoint VolumePacer::grant_turn() {

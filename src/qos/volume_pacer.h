@@ -8,8 +8,8 @@
 
 #include "base/synchronization.h"
 #include "io/loop/event_loop.h"
-#include "qos/floor_monitor.h"
 #include "qos/rate_meter.h"
+#include "qos/reservation_monitor.h"
 #include "qos/signals.h"
 
 namespace twinblk::qos {
@@ -80,14 +80,15 @@ class VolumePacer {
   void start_batch(TimePoint now);
   void finish_batch(TimePoint now);
   // Returns the reservation pressure. `cost` is that of the read, or of the write's whole batch.
-  double record_response(Traffic traffic, double cost, FloorMonitor::Sample sample, TimePoint now);
+  double record_response(Traffic traffic, double cost, ReservationMonitor::Sample sample,
+                         TimePoint now);
 
   double get_iops(TimePoint now) const { return meter_.get_rate(now); }
   // The present rate, raised towards the one that the price allows for writes.
   double get_target_iops(TimePoint now) const;
   double get_neutral_price(TimePoint now) const;
   // The recent mean over the requests.
-  double get_floor_divisor() const { return floor_divisor_; }
+  double get_reservation_divisor() const { return reservation_divisor_; }
   // The part of the overhead that the reservation covers. It falls to zero if the reservations do
   // not fit.
   double get_overhead_fraction() const;
@@ -146,7 +147,7 @@ class VolumePacer {
   TimePoint write_time_;   // Of the latest write.
   Duration credit_limit_{};
   TimePoint delay_time_ = TimePoint::min();  // The end of the latest wait for credit.
-  double floor_divisor_ = 1;
+  double reservation_divisor_ = 1;
   double mean_price_ = 0;
   double write_price_ = 0;
   double mean_write_share_ = 0;
@@ -161,7 +162,7 @@ class VolumePacer {
   double spare_fraction_ = 1;
   std::size_t active_read_count_ = 0;
   std::uint64_t read_window_cost_ = 0;
-  std::array<FloorMonitor, 2> monitors_;
+  std::array<ReservationMonitor, 2> monitors_;
   ConcurrencyMonitor read_concurrency_;
   bool is_turn_taken_ = false;
   Condition request_delayed_;

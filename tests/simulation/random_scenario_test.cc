@@ -105,7 +105,7 @@ TEST(RecoveryCoverageTest, SeedsReachEveryMainRecoveryBranch) {
                                           "stripe.write_failed",
                                           "stripe_placement.outgoing_member_rejoined",
                                           "stripe_placement.table_recovered",
-                                          "stripe_placement.unlisted_holder_added",
+                                          "stripe_placement.unlisted_drive_added",
                                           "stripe_root.caught_up",
                                           "stripe_root.no_authoritative_replica",
                                           "stripe_root.older_version_refused",

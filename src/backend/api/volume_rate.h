@@ -33,7 +33,8 @@ inline void apply_volume_rate(const VolumeRate& rate, std::uint64_t& guest_write
 inline BackendThrottling describe_throttling(const qos::VolumePacer& pacer,
                                              const qos::CongestionTable& congestion,
                                              TimePoint now) {
-  return {pacer.get_target_iops(now), pacer.get_floor_divisor() > qos::kOversubscribedFloorDivisor,
+  return {pacer.get_target_iops(now),
+          pacer.get_reservation_divisor() > qos::kOversubscribedReservationDivisor,
           congestion.is_host_saturated(), pacer.get_batch_latency()};
 }
 

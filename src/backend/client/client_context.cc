@@ -7,7 +7,7 @@ std::uint32_t StripeClientContext::get_slice_page_count(const UnitGroup& group) 
   // Outlasts the gaps between the commits of a volume.
   constexpr Duration kCongestionMemory = std::chrono::seconds(30);
   absl::InlinedVector<std::uint64_t, kMaxDataCount + kMaxParityCount> costs;
-  for (const UnitHolder& member : group.get_current_members()) {
+  for (const UnitLocation& member : group.get_current_members()) {
     const DriveHistory& history = drives.get_history(member.drive_id);
     const bool is_idle = history.congestion_time + kCongestionMemory < loop.get_time();
     const std::uint64_t cost = history.slice_cost * (is_idle ? qos::kMaxIdleSliceCount : 1);

@@ -32,7 +32,7 @@ Candidate evaluate_group(StripeClientContext& client, UnitGroup group, GroupRequ
   UnitMask usable_units = 0;
   std::uint64_t min_available_bytes = UINT64_MAX;
   double max_delay = 0;
-  for (const UnitHolder& member : group.get_current_members()) {
+  for (const UnitLocation& member : group.get_current_members()) {
     const DriveHistory& history = client.drives.get_history(member.drive_id);
     const bool is_full = now < history.full_deadlines[to_integer(request.space_class)];
     // Repair would fill its reserve with the skipped units. Commits that free space may do that.

@@ -4,18 +4,18 @@
 
 namespace twinblk::stripe {
 
-void PieceDecoder::add_source(const UnitHolder& holder, Buffer rows) {
+void PieceDecoder::add_source(const UnitLocation& location, Buffer rows) {
   bool has_failed = false;
-  if (holder.unit_index == piece_.unit_index || code_.data_count == 1) {
+  if (location.unit_index == piece_.unit_index || code_.data_count == 1) {
     if (accept_pages(rows)) {
       return;
     }
     has_failed = true;
   }
-  sources_.push_back({holder, std::move(rows), has_failed});
+  sources_.push_back({location, std::move(rows), has_failed});
   if (!has_failed) {
     Combination combination{&sources_.back()};
-    try_combinations(combination, 1U << holder.unit_index | 1U << piece_.unit_index,
+    try_combinations(combination, 1U << location.unit_index | 1U << piece_.unit_index,
                      sources_.size() - 1);
   }
 }
@@ -26,7 +26,7 @@ void PieceDecoder::try_combinations(Combination& combination, UnitMask units,
     COUNT_PROBE("stripe.piece_decoded");
     absl::InlinedVector<SourceUnit, kMaxDataCount> inputs;
     for (const Source* source : combination) {
-      inputs.push_back({source->holder.unit_index, source->rows});
+      inputs.push_back({source->location.unit_index, source->rows});
     }
     const bool is_right = accept_pages(decode_unit(code_, inputs, piece_.unit_index));
     for (Source* source : combination) {
@@ -35,7 +35,7 @@ void PieceDecoder::try_combinations(Combination& combination, UnitMask units,
     return;
   }
   for (std::size_t index = end_index; index-- > 0 && !is_complete();) {
-    const UnitMask bit = 1U << sources_[index].holder.unit_index;
+    const UnitMask bit = 1U << sources_[index].location.unit_index;
     if ((units & bit) == 0) {
       combination.push_back(&sources_[index]);
       try_combinations(combination, units | bit, index);
@@ -72,11 +72,11 @@ bool PieceDecoder::accept_pages(const Buffer& candidate) {
   return false;
 }
 
-std::vector<UnitHolder> PieceDecoder::list_suspects() const {
-  std::vector<UnitHolder> suspects;
+std::vector<UnitLocation> PieceDecoder::list_suspects() const {
+  std::vector<UnitLocation> suspects;
   for (const Source& source : sources_) {
     if (source.has_failed && !source.has_succeeded) {
-      suspects.push_back(source.holder);
+      suspects.push_back(source.location);
     }
   }
   return suspects;

@@ -32,17 +32,17 @@ class PieceDecoder {
   PieceDecoder(ErasureCode code, const ReadPiece& piece) : code_(code), piece_(piece) {}
 
   // `rows` has the piece's size. Tries it by itself, or in each new combination.
-  void add_source(const UnitHolder& holder, Buffer rows);
+  void add_source(const UnitLocation& location, Buffer rows);
 
   bool is_complete() const { return verified_count_ == piece_.pages.size(); }
   // Requires is_complete(). The rows that are not expected are unspecified.
   Buffer take_rows() { return std::move(output_); }
   // The sources that took part in a wrong page, and are not known to be right.
-  std::vector<UnitHolder> list_suspects() const;
+  std::vector<UnitLocation> list_suspects() const;
 
  private:
   struct Source {
-    UnitHolder holder;
+    UnitLocation location;
     Buffer rows;
     bool has_failed = false;
     bool has_succeeded = false;

@@ -54,7 +54,7 @@ class PieceRead {
     kUnreachable,
   };
   struct Source {
-    UnitHolder holder;
+    UnitLocation location;
     State state = State::kIdle;
     TimePoint start_time;
     Future<> call;
@@ -63,22 +63,23 @@ class PieceRead {
   };
 
   bool is_direct(const Source& source) const {
-    return source.holder.unit_index == piece_.unit_index || code_.data_count == 1;
+    return source.location.unit_index == piece_.unit_index || code_.data_count == 1;
   }
   bool is_avoided(const Source& source) const {
-    const DriveId id = source.holder.drive_id;
+    const DriveId id = source.location.drive_id;
     return client_.drives.is_suspect(id) ||
            client_.loop.get_time() < client_.drives.get_history(id).read_avoidance_deadline;
   }
   double get_queue_factor(const Source& source) const {
-    const double count = client_.drives.get_history(source.holder.drive_id).outstanding_read_count;
+    const double count =
+        client_.drives.get_history(source.location.drive_id).outstanding_read_count;
     return (1 + count) * (1 + count);
   }
   // For how long the source's drive has answered no read while this one waits.
   Duration get_silence(const Source& source) const {
     return client_.loop.get_time() -
            std::max(source.start_time,
-                    client_.drives.get_history(source.holder.drive_id).read_response_time);
+                    client_.drives.get_history(source.location.drive_id).read_response_time);
   }
   bool is_group_congested() const { return 2 * count_congested_sources() > std::ssize(sources_); }
   MedianLatency& get_median_latency() const {
@@ -129,7 +130,7 @@ class PieceRead {
 void PieceRead::set_members(const UnitGroup& group) {
   group_version_ = group.version;
   sources_.clear();
-  for (const UnitHolder& member : group.members) {
+  for (const UnitLocation& member : group.members) {
     sources_.push_back({member});
   }
 }
@@ -145,9 +146,9 @@ bool PieceRead::reload_members() {
 
 std::ptrdiff_t PieceRead::count_congested_sources() const {
   return std::ranges::count_if(sources_, [this](const Source& source) {
-    return client_.get_congestion(source.holder.drive_id).price > 0 ||
+    return client_.get_congestion(source.location.drive_id).price > 0 ||
            client_.loop.get_time() <
-               client_.drives.get_history(source.holder.drive_id).congestion_time +
+               client_.drives.get_history(source.location.drive_id).congestion_time +
                    kMaxQueuedSilence;
   });
 }
@@ -156,23 +157,23 @@ std::ptrdiff_t PieceRead::count_congested_sources() const {
 // choosing the lowest price would move all reads of all hosts at once.
 double PieceRead::draw_rank(const Source& source) const {
   constexpr double kMinWeight = 0.03;  // Bounds the loop gain at high prices.
-  const qos::Congestion congestion = client_.get_congestion(source.holder.drive_id);
+  const qos::Congestion congestion = client_.get_congestion(source.location.drive_id);
   const double neutral_price = pacer_.get_neutral_price(client_.loop.get_time());
-  const double weight =
-      (kMinWeight + neutral_price / (neutral_price + congestion.price)) / congestion.floor_divisor;
+  const double weight = (kMinWeight + neutral_price / (neutral_price + congestion.price)) /
+                        congestion.reservation_divisor;
   return -std::log(static_cast<double>(client_.loop.generate_random() | 1) * 0x1p-64) / weight;
 }
 
 // A block has only one drive, so a congested one sheds reads to the idle drives of its group.
 bool PieceRead::choose_decoding() const {
-  const double price = client_.get_congestion(sources_[piece_.unit_index].holder.drive_id).price;
+  const double price = client_.get_congestion(sources_[piece_.unit_index].location.drive_id).price;
   if (code_.data_count == 1 || price == 0) {
     return false;
   }
   double other_price = 0;
   for (const Source& source : sources_) {
     if (!is_direct(source)) {
-      const DriveId id = source.holder.drive_id;
+      const DriveId id = source.location.drive_id;
       const double source_price = client_.get_congestion(id).price;
       const bool is_known =
           !is_avoided(source) &&
@@ -200,7 +201,7 @@ PieceRead::Source* PieceRead::find_idle_source(bool needs_direct, UnitMask exclu
   for (std::size_t index = 0; index < sources_.size(); ++index) {
     Source& source = sources_[index];
     if (source.state != State::kIdle || is_direct(source) != needs_direct ||
-        (excluded_units >> source.holder.unit_index & 1) != 0) {
+        (excluded_units >> source.location.unit_index & 1) != 0) {
       continue;
     }
     const std::tuple rank(is_avoided(source),
@@ -224,7 +225,7 @@ bool PieceRead::start_calls() {
     if (source.state == State::kPending ||
         (source.state == State::kReceived && !is_direct(source))) {
       has_pending_source |= source.state == State::kPending;
-      decodable_units |= 1U << source.holder.unit_index;
+      decodable_units |= 1U << source.location.unit_index;
     }
   }
   // Received units that did not decode include a wrong one, so one more is needed.
@@ -244,7 +245,7 @@ bool PieceRead::start_calls() {
     }
     start_call(*source);
     has_pending_source = true;
-    decodable_units |= 1U << source->holder.unit_index;
+    decodable_units |= 1U << source->location.unit_index;
   }
   if (is_sufficient() && hedge_count_ < 2) {
     return true;
@@ -263,7 +264,7 @@ bool PieceRead::start_calls() {
 void PieceRead::start_call(Source& source) {
   const TimePoint now = client_.loop.get_time();
   const qos::RequestTag tag =
-      store_.pacing->charge_read(traffic_, cost_, client_.get_congestion(source.holder.drive_id));
+      store_.pacing->charge_read(traffic_, cost_, client_.get_congestion(source.location.drive_id));
   hedge_time_ = now + compute_hedge_delay();
   source.state = State::kPending;
   source.start_time = now;
@@ -272,10 +273,10 @@ void PieceRead::start_call(Source& source) {
 
 Future<> PieceRead::read_source(std::size_t source_index, qos::RequestTag tag) {
   Source& source = sources_[source_index];
-  DriveHistory& history = client_.drives.get_history(source.holder.drive_id);
+  DriveHistory& history = client_.drives.get_history(source.location.drive_id);
   const TimePoint start_time = client_.loop.get_time();
   const auto cost = static_cast<double>(cost_);
-  auto request = make_unit_request<proto::ReadUnitRequest>(stripe_id_, source.holder);
+  auto request = make_unit_request<proto::ReadUnitRequest>(stripe_id_, source.location);
   for (const ReadPiece::RowRange& range : piece_.ranges) {
     request.add_first_pages(range.first_row);
     request.add_page_counts(range.row_count);
@@ -301,7 +302,7 @@ Future<> PieceRead::read_source(std::size_t source_index, qos::RequestTag tag) {
   client_.hedge_credit =
       std::min(client_.hedge_credit + kHedgeCreditPerRead * cost, kMaxHedgeCredit);
   get_median_latency().record_sample(now - start_time);
-  client_.drives.record_success(source.holder.drive_id);
+  client_.drives.record_success(source.location.drive_id);
   if (source.state == State::kPending) {
     history.read_backoff.reset_delay();
   }
@@ -315,7 +316,7 @@ Future<> PieceRead::read_source(std::size_t source_index, qos::RequestTag tag) {
   const bool is_whole = get_total_size(response->payload) == piece_.row_count * kBlockSize;
   source.state = is_whole ? State::kReceived : State::kDamaged;
   if (is_whole && !decoder_.is_complete()) {
-    decoder_.add_source(source.holder, concatenate_buffers(response->payload));
+    decoder_.add_source(source.location, concatenate_buffers(response->payload));
   }
 }
 
@@ -327,13 +328,13 @@ void PieceRead::record_error(Source& source, const Status& error) {
     case ErrorCode::kCorruption:
     case ErrorCode::kInvalidArgument:  // The stored unit has another index or size.
       source.state = State::kDamaged;
-      start_verification(client_, stripe_id_, source.holder);
+      start_verification(client_, stripe_id_, source.location);
       return;
     case ErrorCode::kFenced:
     case ErrorCode::kPermissionDenied:
       break;
     default:
-      client_.drives.record_failure(source.holder.drive_id);
+      client_.drives.record_failure(source.location.drive_id);
   }
   source.state = State::kUnreachable;
 }
@@ -347,7 +348,7 @@ Duration PieceRead::compute_hedge_delay() const {
 // True if a pending call may only wait in the queue of a working drive.
 bool PieceRead::has_queued_call() const {
   return std::ranges::any_of(sources_, [this](const Source& source) {
-    const DriveId id = source.holder.drive_id;
+    const DriveId id = source.location.drive_id;
     return source.is_pending() && !client_.drives.is_suspect(id) &&
            get_silence(source) <
                std::max(kMaxQueuedSilence,
@@ -388,7 +389,7 @@ bool PieceRead::is_unrecoverable() const {
     }
     has_unanswered_source |= is_unanswered;
     if (is_unanswered || (source.state == State::kReceived && !is_direct(source))) {
-      possible_units |= 1U << source.holder.unit_index;
+      possible_units |= 1U << source.location.unit_index;
     }
   }
   return !has_unanswered_source ||
@@ -399,7 +400,7 @@ bool PieceRead::is_unrecoverable() const {
 Future<bool> PieceRead::refresh_members() {
   for (const Source& source : sources_) {
     if (source.state == State::kMissing) {
-      client_.groups.request_refresh_from(source.holder.drive_id);
+      client_.groups.request_refresh_from(source.location.drive_id);
     }
   }
   co_await wait_at_most(client_.loop, kGroupRefreshTimeout, client_.groups.read_current_groups());
@@ -413,15 +414,15 @@ void PieceRead::report_outcome() {
       continue;
     }
     COUNT_PROBE("stripe.hedged_read_won");
-    DriveHistory& history = client_.drives.get_history(source.holder.drive_id);
+    DriveHistory& history = client_.drives.get_history(source.location.drive_id);
     if (now >= history.read_avoidance_deadline &&
         (!is_group_congested() || get_silence(source) >= compute_hedge_delay())) {
       client_.hedge_credit += std::exchange(hedge_cost_, 0);
       history.read_avoidance_deadline = now + history.read_backoff.take_delay();
     }
   }
-  for (const UnitHolder& holder : decoder_.list_suspects()) {
-    start_verification(client_, stripe_id_, holder);
+  for (const UnitLocation& location : decoder_.list_suspects()) {
+    start_verification(client_, stripe_id_, location);
   }
 }
 
@@ -444,7 +445,7 @@ Status PieceRead::make_loss_error() const {
 Future<Result<Buffer>> PieceRead::read_rows() {
   {
     const qos::VolumePacer::Turn turn = co_await store_.pacing->acquire_read_turn(
-        traffic_, cost_, client_.get_congestion(sources_[piece_.unit_index].holder.drive_id));
+        traffic_, cost_, client_.get_congestion(sources_[piece_.unit_index].location.drive_id));
     window_cost_ = cost_ * StorePacer::get_window_weight(traffic_);
     pacer_.occupy_read_window(window_cost_);
     pacer_.start_read();

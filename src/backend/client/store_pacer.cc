@@ -16,8 +16,8 @@ constexpr Duration kMaxPaidBurst = std::chrono::seconds(10);
 
 // Maintenance gives up its factor before the divisor reaches one that costs any guest its rate.
 qos::Congestion amplify_divisor(qos::Congestion congestion) {
-  congestion.floor_divisor *=
-      std::min(std::pow(congestion.floor_divisor, 32), qos::get_tuning().pacing.maintenance_factor);
+  congestion.reservation_divisor *= std::min(std::pow(congestion.reservation_divisor, 32),
+                                             qos::get_tuning().pacing.maintenance_factor);
   return congestion;
 }
 
@@ -132,7 +132,7 @@ Future<qos::RequestTag> StorePacer::charge_in_steps(qos::VolumePacer& pacer, dou
 Future<> StorePacer::pay_for_overhead(double cost, qos::Congestion congestion) {
   const double covered_cost = std::min(cost, unused_cost_);
   unused_cost_ -= covered_cost;
-  if (congestion.floor_divisor > qos::kOversubscribedFloorDivisor) {
+  if (congestion.reservation_divisor > qos::kOversubscribedReservationDivisor) {
     const Semaphore::Permit permit = co_await overhead_order_.acquire();
     co_await charge_in_steps(guest_.pacer, cost - covered_cost, congestion);
   }

@@ -122,7 +122,7 @@ Future<> VolumeStore::delete_stripes(std::vector<StripePointer> stripes) {
     for (const StripePointer& stripe : rest.first(count)) {
       if (const Result<UnitGroup> group = load_unit_group(client_.groups, stripe.group_id);
           group.is_ok()) {
-        for (const UnitHolder& member : group->members) {
+        for (const UnitLocation& member : group->members) {
           stripe_ids[member.drive_id].push_back(stripe.id);
         }
       }
@@ -163,7 +163,7 @@ Future<Result<StripeHealth>> VolumeStore::verify_stripe(StripePointer stripe) {
   const Result<UnitGroup> group = load_unit_group(client_.groups, stripe.group_id);
   CO_RETURN_IF_ERROR(group);
   std::vector<Future<UnitState>> calls;
-  for (const UnitHolder& member : group->members) {
+  for (const UnitLocation& member : group->members) {
     calls.push_back(verify_unit(client_, stripe.id, member));
   }
   StripeHealth health{group->code, std::vector(group->code.get_unit_count(), UnitState::kMissing)};

@@ -314,7 +314,7 @@ TEST_F(StripeClientTest, InvalidRequestsAndReadOnlyWritesAreRefused) {
   EXPECT_EQ(read_stripe(stripe), ErrorCode::kOk);
 }
 
-// B12. At this price a volume gets only its floor.
+// B12. At this price a volume gets only its reservation.
 TEST_F(StripeClientTest, CongestedDrivesLimitEveryKindOfTrafficToThePaidRate) {
   start_six_racks();
   store_->set_rate({.paid_iops = 1000, .weight = 1});
@@ -336,10 +336,10 @@ TEST_F(StripeClientTest, CongestedDrivesLimitEveryKindOfTrafficToThePaidRate) {
     EXPECT_TRUE(simulator_.run_until_ready(start_read(stripe, 0, page_count, traffic)).is_ok());
   };
   const auto read_in_background = [&] { read_pages(256, Traffic::kBackground); };
-  // Maintenance has a floor of its own, but only while all floors fit.
+  // Maintenance has a reservation of its own, but only while all reservations fit.
   for (const auto& [divisor, expected_iops] : {std::pair(1.25, 800), std::pair(1.0, 4000)}) {
     for (Node& node : nodes_) {
-      node.drive.congestion.floor_divisor = divisor;
+      node.drive.congestion.reservation_divisor = divisor;
     }
     measure_rate(read_in_background);
     EXPECT_NEAR(64 * measure_rate(read_in_background), expected_iops, 0.1 * expected_iops);

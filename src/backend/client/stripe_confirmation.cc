@@ -19,7 +19,7 @@ struct UnitSurvey {
   Condition answered;
 };
 
-Future<> query_unit(StripeClientContext& client, StripeId stripe_id, UnitHolder member,
+Future<> query_unit(StripeClientContext& client, StripeId stripe_id, UnitLocation member,
                     std::shared_ptr<UnitSurvey> survey) {
   auto call = call_drive<proto::ReadUnitResponse>(
       client.rpc_client, client.groups,
@@ -42,7 +42,7 @@ Future<Status> query_members(StripeClientContext& client, StripeId stripe_id, Un
   };
   const auto survey = std::make_shared<UnitSurvey>();
   survey->pending_count = group.members.size();
-  for (const UnitHolder& member : group.members) {
+  for (const UnitLocation& member : group.members) {
     client.background_tasks.add_task(query_unit(client, stripe_id, member, survey));
   }
   while (!is_decodable(survey->stored_units) && survey->pending_count > 0) {

@@ -18,13 +18,14 @@ constexpr std::uint64_t kPaymentPageCount = 32;
 qos::Congestion sum_congestion(StripeClientContext& client, const UnitGroup& group) {
   const std::uint64_t usual_cost = count_paid_ios(client.get_slice_page_count(group) * kBlockSize);
   qos::Congestion total;
-  for (const UnitHolder& member : group.get_current_members()) {
+  for (const UnitLocation& member : group.get_current_members()) {
     const qos::Congestion congestion = client.get_congestion(member.drive_id);
     const DriveHistory& history = client.drives.get_history(member.drive_id);
-    if (congestion.floor_divisor < 2 || history.straggler_bytes == 0 ||
+    if (congestion.reservation_divisor < 2 || history.straggler_bytes == 0 ||
         history.slice_cost >= usual_cost) {
       total.price += congestion.price / group.code.data_count;
-      total.floor_divisor += (congestion.floor_divisor - 1) / group.code.get_unit_count();
+      total.reservation_divisor +=
+          (congestion.reservation_divisor - 1) / group.code.get_unit_count();
     }
   }
   return total;
@@ -82,7 +83,7 @@ StripeTransfer::StripeTransfer(StoreContext& store, StripeId id, UnitGroup group
 
 Future<> StripeTransfer::send_leading_parts() {
   COUNT_PROBE("stripe.written_in_parts");
-  for (const UnitHolder& member : group_.get_current_members()) {
+  for (const UnitLocation& member : group_.get_current_members()) {
     if (!client_.drives.has_failed(member.drive_id) &&
         accepts_unit(client_, client_.drives.get_history(member.drive_id))) {
       receiving_units_ |= 1U << member.unit_index;
@@ -103,7 +104,7 @@ Future<> StripeTransfer::send_leading_parts() {
       co_return;
     }
     set_window_rows(window_row_count_ + row_count);
-    for (const UnitHolder& member : group_.get_current_members()) {
+    for (const UnitLocation& member : group_.get_current_members()) {
       if ((receiving_units_ >> member.unit_index & 1) != 0) {
         calls_.add_task(send_part(member, sent_row_count_, end_row));
       }
@@ -112,7 +113,7 @@ Future<> StripeTransfer::send_leading_parts() {
   }
 }
 
-StripeTransfer::Part StripeTransfer::make_part(const UnitHolder& member, std::uint32_t first_page,
+StripeTransfer::Part StripeTransfer::make_part(const UnitLocation& member, std::uint32_t first_page,
                                                std::uint32_t end_page) {
   const EncodedUnit& unit = units_[member.unit_index];
   const std::uint64_t size_bytes = (end_page - first_page) * kBlockSize;
@@ -138,7 +139,7 @@ StripeTransfer::Part StripeTransfer::make_part(const UnitHolder& member, std::ui
   return part;
 }
 
-Future<> StripeTransfer::send_part(UnitHolder member, std::uint32_t first_page,
+Future<> StripeTransfer::send_part(UnitLocation member, std::uint32_t first_page,
                                    std::uint32_t end_page) {
   const TimePoint start_time = client_.loop.get_time();
   const Part part = make_part(member, first_page, end_page);
@@ -163,7 +164,7 @@ Future<> StripeTransfer::send_part(UnitHolder member, std::uint32_t first_page,
   }
 }
 
-void StripeTransfer::record_response(const UnitHolder& member,
+void StripeTransfer::record_response(const UnitLocation& member,
                                      const proto::WriteUnitResponse& response, Duration latency) {
   const TimePoint now = client_.loop.get_time();
   DriveHistory& history = client_.drives.get_history(member.drive_id);

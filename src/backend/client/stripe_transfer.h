@@ -32,23 +32,23 @@ class StripeTransfer {
   void set_tag(const qos::RequestTag& tag) { tag_ = tag; }
 
   // The pages of the member's unit that were sent without an error so far.
-  std::uint32_t get_sent_page_count(const UnitHolder& member) const {
+  std::uint32_t get_sent_page_count(const UnitLocation& member) const {
     return (receiving_units_ >> member.unit_index & 1) != 0 ? sent_row_count_ : 0;
   }
-  Part make_last_part(const UnitHolder& member, std::uint32_t first_page) {
+  Part make_last_part(const UnitLocation& member, std::uint32_t first_page) {
     return make_part(member, first_page, row_count_);
   }
   // Frees the memory of a unit that will not be sent again.
-  void release_unit(const UnitHolder& member) { units_[member.unit_index] = {}; }
-  void record_response(const UnitHolder& member, const proto::WriteUnitResponse& response,
+  void release_unit(const UnitLocation& member) { units_[member.unit_index] = {}; }
+  void record_response(const UnitLocation& member, const proto::WriteUnitResponse& response,
                        Duration latency);
   // The last parts occupy the flow's window between these calls.
   void occupy_window() { set_window_rows(row_count_ - answered_row_count_); }
   void release_window();
 
  private:
-  Part make_part(const UnitHolder& member, std::uint32_t first_page, std::uint32_t end_page);
-  Future<> send_part(UnitHolder member, std::uint32_t first_page, std::uint32_t end_page);
+  Part make_part(const UnitLocation& member, std::uint32_t first_page, std::uint32_t end_page);
+  Future<> send_part(UnitLocation member, std::uint32_t first_page, std::uint32_t end_page);
   void set_window_rows(std::uint32_t row_count);
 
   StoreContext& store_;

@@ -49,22 +49,22 @@ class WriteAttempt : public std::enable_shared_from_this<WriteAttempt> {
  private:
   using Response = Result<Message<proto::WriteUnitResponse>>;
 
-  static bool contains(UnitMask units, const UnitHolder& member) {
+  static bool contains(UnitMask units, const UnitLocation& member) {
     return (units >> member.unit_index & 1) != 0;
   }
-  DriveHistory& get_history(const UnitHolder& member) const {
+  DriveHistory& get_history(const UnitLocation& member) const {
     return client_.drives.get_history(member.drive_id);
   }
-  Future<> write_unit(std::shared_ptr<WriteAttempt> self, UnitHolder member);
-  Future<Response> send_unit(UnitHolder member);
-  void record_acknowledgement(const UnitHolder& member, const proto::WriteUnitResponse& response);
-  void record_error(const UnitHolder& member, const Status& error);
+  Future<> write_unit(std::shared_ptr<WriteAttempt> self, UnitLocation member);
+  Future<Response> send_unit(UnitLocation member);
+  void record_acknowledgement(const UnitLocation& member, const proto::WriteUnitResponse& response);
+  void record_error(const UnitLocation& member, const Status& error);
   // Adds the pending units to the stragglers, or removes them.
   void count_stragglers(UnitMask units, bool is_added);
   UnitMask find_late_units() const;
   bool should_give_up();
   void end_attempt();
-  void delete_unit(const UnitHolder& member);
+  void delete_unit(const UnitLocation& member);
 
   std::shared_ptr<StoreContext> store_;
   StripeClientContext& client_;
@@ -92,7 +92,7 @@ Future<Status> WriteAttempt::write_units() {
   transfer_->occupy_window();
   start_time_ = client_.loop.get_time();
   last_error_ = make_error(ErrorCode::kUnavailable, "its drives have too many unanswered writes");
-  for (const UnitHolder& member : group_.get_current_members()) {
+  for (const UnitLocation& member : group_.get_current_members()) {
     const DriveHistory& history = get_history(member);
     if (history.straggler_bytes == 0 && !client_.drives.is_suspect(member.drive_id)) {
       expected_units_ |= 1U << member.unit_index;
@@ -135,7 +135,7 @@ UnitMask WriteAttempt::find_late_units() const {
   const Duration timeout =
       std::max(client_.late_write_backoff.get_delay(), kLateLatencyFactor * latest_latency_);
   UnitMask late_units = 0;
-  for (const UnitHolder& member : group_.get_current_members()) {
+  for (const UnitLocation& member : group_.get_current_members()) {
     const TimePoint progress_time = std::max(start_time_, get_history(member).acknowledgement_time);
     if (contains(pending_units_, member) && client_.loop.get_time() >= progress_time + timeout &&
         (synced_units_ != 0 || client_.drives.is_suspect(member.drive_id))) {
@@ -168,7 +168,7 @@ bool WriteAttempt::should_give_up() {
 
 void WriteAttempt::count_stragglers(UnitMask units, bool is_added) {
   const std::uint64_t change = is_added ? unit_bytes_ : -unit_bytes_;
-  for (const UnitHolder& member : group_.get_current_members()) {
+  for (const UnitLocation& member : group_.get_current_members()) {
     if (contains(units, member)) {
       get_history(member).straggler_bytes += change;
       client_.straggler_bytes += change;
@@ -183,7 +183,7 @@ void WriteAttempt::end_attempt() {
   if (client_.straggler_bytes > kMaxStragglerBytes) {
     cancellation_.notify_all();
   }
-  for (const UnitHolder& member : group_.get_current_members()) {
+  for (const UnitLocation& member : group_.get_current_members()) {
     if (!has_succeeded_ && !contains(pending_units_, member)) {
       delete_unit(member);
     }
@@ -192,11 +192,11 @@ void WriteAttempt::end_attempt() {
 
 // The caller has no pointer to a failed stripe, so no commit can add it (B7). Left on the drives,
 // it would look like a loss until the next checkpoint.
-void WriteAttempt::delete_unit(const UnitHolder& member) {
+void WriteAttempt::delete_unit(const UnitLocation& member) {
   client_.background_tasks.add_task(request_deletion(*store_, member.drive_id, {id_}));
 }
 
-Future<> WriteAttempt::write_unit(std::shared_ptr<WriteAttempt> /*self*/, UnitHolder member) {
+Future<> WriteAttempt::write_unit(std::shared_ptr<WriteAttempt> /*self*/, UnitLocation member) {
   DriveHistory& history = get_history(member);
   const UnitMask bit = 1U << member.unit_index;
   pending_units_ |= bit;
@@ -224,7 +224,7 @@ Future<> WriteAttempt::write_unit(std::shared_ptr<WriteAttempt> /*self*/, UnitHo
   progress_.notify_all();
 }
 
-Future<WriteAttempt::Response> WriteAttempt::send_unit(UnitHolder member) {
+Future<WriteAttempt::Response> WriteAttempt::send_unit(UnitLocation member) {
   std::uint32_t first_page = transfer_->get_sent_page_count(member);
   const bool is_small = first_page == 0 && unit_bytes_ <= kMaxSmallUnitBytes;
   const CallOptions options{.timeout = Duration::max(),
@@ -251,7 +251,7 @@ Future<WriteAttempt::Response> WriteAttempt::send_unit(UnitHolder member) {
   }
 }
 
-void WriteAttempt::record_acknowledgement(const UnitHolder& member,
+void WriteAttempt::record_acknowledgement(const UnitLocation& member,
                                           const proto::WriteUnitResponse& response) {
   synced_units_ |= 1U << member.unit_index;
   latest_latency_ = client_.loop.get_time() - start_time_;
@@ -259,7 +259,7 @@ void WriteAttempt::record_acknowledgement(const UnitHolder& member,
   transfer_->record_response(member, response, latest_latency_);
 }
 
-void WriteAttempt::record_error(const UnitHolder& member, const Status& error) {
+void WriteAttempt::record_error(const UnitLocation& member, const Status& error) {
   const ErrorCode code = error.get_code();
   if (code == ErrorCode::kNoSpace) {
     get_history(member).full_deadlines[to_integer(request_.space_class)] =

@@ -4,8 +4,8 @@
 
 namespace twinblk::stripe {
 
-const UnitHolder* UnitGroup::find_member(DriveId drive_id) const {
-  const auto member = std::ranges::find(members, drive_id, &UnitHolder::drive_id);
+const UnitLocation* UnitGroup::find_member(DriveId drive_id) const {
+  const auto member = std::ranges::find(members, drive_id, &UnitLocation::drive_id);
   return member == members.end() ? nullptr : &*member;
 }
 
@@ -23,20 +23,21 @@ Result<UnitGroup> load_unit_group(const GroupDirectory& groups, GroupId group_id
     if (member.state() == proto::GroupMember::RELEASED) {
       continue;
     }
-    const UnitHolder holder{DriveId{member.drive_id()}, member.unit_index(), member.state()};
-    if (groups.find_drive(holder.drive_id) == nullptr) {
+    const UnitLocation location{DriveId{member.drive_id()}, member.unit_index(), member.state()};
+    if (groups.find_drive(location.drive_id) == nullptr) {
       return make_error(ErrorCode::kUnavailable, "drive_id={:x} of group_id={:x} is unknown",
                         member.drive_id(), to_integer(group_id));
     }
-    if (holder.unit_index >= group.code.get_unit_count() ||
-        group.members.size() == kMaxMemberCount || group.find_member(holder.drive_id) != nullptr) {
+    if (location.unit_index >= group.code.get_unit_count() ||
+        group.members.size() == kMaxMemberCount ||
+        group.find_member(location.drive_id) != nullptr) {
       is_valid = false;
-    } else if (holder.state == proto::GroupMember::OUTGOING) {
-      group.members.push_back(holder);
+    } else if (location.state == proto::GroupMember::OUTGOING) {
+      group.members.push_back(location);
     } else {
-      is_valid &= (current_units >> holder.unit_index & 1) == 0;
-      current_units |= 1U << holder.unit_index;
-      group.members[holder.unit_index] = holder;
+      is_valid &= (current_units >> location.unit_index & 1) == 0;
+      current_units |= 1U << location.unit_index;
+      group.members[location.unit_index] = location;
     }
   }
   if (!is_valid || current_units != group.get_full_mask()) {
@@ -50,7 +51,7 @@ Result<UnitGroup> load_unit_group(const GroupDirectory& groups, GroupId group_id
 DurabilityRule::DurabilityRule(const GroupDirectory& groups, const UnitGroup& group)
     : data_count_(group.code.data_count) {
   absl::InlinedVector<const proto::Drive*, kMaxDataCount + kMaxParityCount> drives;
-  for (const UnitHolder& member : group.get_current_members()) {
+  for (const UnitLocation& member : group.get_current_members()) {
     drives.push_back(groups.find_drive(member.drive_id));
   }
   const auto try_domains = [&](auto get_domain) {

@@ -14,7 +14,7 @@ using UnitMask = std::uint32_t;
 
 inline constexpr std::size_t kMaxMemberCount = 64;
 
-struct UnitHolder {
+struct UnitLocation {
   DriveId drive_id{};
   std::uint32_t unit_index = 0;
   proto::GroupMember::State state = proto::GroupMember::IN_SYNC;
@@ -26,13 +26,13 @@ struct UnitGroup {
   std::uint64_t version = 0;
   ErasureCode code;
   // The current member of each unit index, in order, and then the outgoing members.
-  absl::InlinedVector<UnitHolder, kMaxDataCount + kMaxParityCount + 1> members;
+  absl::InlinedVector<UnitLocation, kMaxDataCount + kMaxParityCount + 1> members;
 
   UnitMask get_full_mask() const { return (1U << code.get_unit_count()) - 1; }
-  std::span<const UnitHolder> get_current_members() const {
+  std::span<const UnitLocation> get_current_members() const {
     return {members.data(), code.get_unit_count()};
   }
-  const UnitHolder* find_member(DriveId drive_id) const;
+  const UnitLocation* find_member(DriveId drive_id) const;
 };
 
 // Fails with kUnavailable if the directory lacks the group or one of its drives.

@@ -11,10 +11,11 @@ constexpr Duration kDeletionTimeout = 1s;
 constexpr Duration kVerificationTimeout = 30s;
 constexpr std::size_t kMaxVerifyingUnitCount = 64;
 
-Future<> verify_in_background(StripeClientContext& client, StripeId stripe_id, UnitHolder holder) {
+Future<> verify_in_background(StripeClientContext& client, StripeId stripe_id,
+                              UnitLocation location) {
   COUNT_PROBE("stripe.unit_verification_requested");
-  co_await verify_unit(client, stripe_id, holder);
-  client.verifying_units.erase(std::pair(holder.drive_id, stripe_id));
+  co_await verify_unit(client, stripe_id, location);
+  client.verifying_units.erase(std::pair(location.drive_id, stripe_id));
 }
 
 }  // namespace
@@ -53,11 +54,12 @@ Future<> request_deletion(StoreContext& store, DriveId drive_id,
   co_await wait_for_any(call);
 }
 
-Future<UnitState> verify_unit(StripeClientContext& client, StripeId stripe_id, UnitHolder holder) {
+Future<UnitState> verify_unit(StripeClientContext& client, StripeId stripe_id,
+                              UnitLocation location) {
   auto call = limit_duration(client.loop, kVerificationTimeout,
                              call_drive<proto::VerifyUnitResponse>(
                                  client.rpc_client, client.groups,
-                                 make_unit_request<proto::VerifyUnitRequest>(stripe_id, holder),
+                                 make_unit_request<proto::VerifyUnitRequest>(stripe_id, location),
                                  make_queued_call_options(Channel::kControl)));
   co_await wait_for_any(call);
   switch (call.get_value().get_status().get_code()) {
@@ -72,10 +74,10 @@ Future<UnitState> verify_unit(StripeClientContext& client, StripeId stripe_id, U
   }
 }
 
-void start_verification(StripeClientContext& client, StripeId stripe_id, UnitHolder holder) {
+void start_verification(StripeClientContext& client, StripeId stripe_id, UnitLocation location) {
   if (client.verifying_units.size() < kMaxVerifyingUnitCount &&
-      client.verifying_units.emplace(holder.drive_id, stripe_id).second) {
-    client.background_tasks.add_task(verify_in_background(client, stripe_id, holder));
+      client.verifying_units.emplace(location.drive_id, stripe_id).second) {
+    client.background_tasks.add_task(verify_in_background(client, stripe_id, location));
   }
 }
 

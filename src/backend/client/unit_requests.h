@@ -35,12 +35,12 @@ Future<Result<Message<Response>>> call_drive(RpcClient& rpc_client, const GroupD
 
 // Fills the fields that name one unit.
 template <typename Request>
-Request make_unit_request(const StripeId& stripe_id, const UnitHolder& holder) {
+Request make_unit_request(const StripeId& stripe_id, const UnitLocation& location) {
   Request request;
   request.set_volume_id(to_integer(stripe_id.volume_id));
-  request.set_drive_id(to_integer(holder.drive_id));
+  request.set_drive_id(to_integer(location.drive_id));
   encode_stripe_id(stripe_id, *request.mutable_stripe_id());
-  request.set_unit_index(holder.unit_index);
+  request.set_unit_index(location.unit_index);
   return request;
 }
 
@@ -70,8 +70,9 @@ Future<> request_deletion(StoreContext& store, DriveId drive_id,
                           const std::vector<StripeId>& stripe_ids);
 
 // Has the drive compare the unit with its checksums. If they differ, the drive rebuilds it.
-Future<UnitState> verify_unit(StripeClientContext& client, StripeId stripe_id, UnitHolder holder);
+Future<UnitState> verify_unit(StripeClientContext& client, StripeId stripe_id,
+                              UnitLocation location);
 // The same in the background, unless that unit or too many others are being verified.
-void start_verification(StripeClientContext& client, StripeId stripe_id, UnitHolder holder);
+void start_verification(StripeClientContext& client, StripeId stripe_id, UnitLocation location);
 
 }  // namespace twinblk::stripe

@@ -136,7 +136,8 @@ Future<Result<std::vector<BlockCopy>>> ChunkClient::read_group(Attempt& attempt)
   }
   // A replica that differs from all others may have been rolled back before the freeze.
   const bool is_unconfirmed = confirmed_count < 2 && attempt.has_silent_source;
-  if (attempt.answers.empty() || (has_unknown_variant && (group.is_unproven() || is_unconfirmed))) {
+  if (attempt.answers.empty() ||
+      (has_unknown_variant && (group.is_unverified() || is_unconfirmed))) {
     co_return make_error(ErrorCode::kCorruption, "group_index={} lacks a complete frozen replica",
                          key.group_index);
   }
@@ -149,7 +150,7 @@ Future<Result<std::vector<BlockCopy>>> ChunkClient::read_group(Attempt& attempt)
       co_await read_variant(attempt, variant);
     }
   }
-  blocks = merge_replicas(attempt.answers, !group.is_unproven() && !attempt.has_silent_source);
+  blocks = merge_replicas(attempt.answers, !group.is_unverified() && !attempt.has_silent_source);
   if (blocks.is_ok() && attempt.has_silent_source &&
       !are_weak_blocks_confirmed(attempt.answers, *blocks)) {
     co_return make_error(ErrorCode::kUnavailable,

@@ -93,7 +93,7 @@ Record create_freeze_record(const Map& map, bool is_restored) {
   record.set_chunk_block_count(static_cast<std::uint32_t>(map.chunk_size_bytes() / kBlockSize));
   for (const Map::Group& group : map.groups()) {
     Record::Group& added = *record.add_groups();
-    added.set_is_unproven(is_restored || group.is_unproven());
+    added.set_is_unverified(is_restored || group.is_unverified());
     added.set_first_intact_volume_id(group.first_intact_volume_id());
   }
   return record;
@@ -129,9 +129,10 @@ void add_inventory(const Map& map, int source_index, const Inventory& inventory,
       // Once a group has been readable, a late replica must not change what it returns.
       const bool is_decided = record.is_frozen() &&
                               std::ranges::any_of(group.variants(), &Record::Variant::is_complete);
-      add_replica(group, source_index, replica.digest(),
-                  !is_decided && replica.has_marker() &&
-                      (group.is_unproven() || is_bound_to_store(map, placement, node_name, store)));
+      add_replica(
+          group, source_index, replica.digest(),
+          !is_decided && replica.has_marker() &&
+              (group.is_unverified() || is_bound_to_store(map, placement, node_name, store)));
     }
   }
 }

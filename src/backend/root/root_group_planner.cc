@@ -105,8 +105,8 @@ void retire_members(Members& members) {
 }
 
 // After a rollback of etcd, such a drive may have the only current roots.
-void add_unlisted_holders(Members& members, const RootGroupEnvironment& environment) {
-  for (const DriveId drive_id : environment.unlisted_holders) {
+void add_unlisted_drives(Members& members, const RootGroupEnvironment& environment) {
+  for (const DriveId drive_id : environment.unlisted_drives) {
     if (std::ranges::count_if(members, &Member::is_outgoing) >= kMaxOutgoingCount) {
       const auto stopped = std::ranges::find_if(members, [](const Member& member) {
         return member.is_outgoing() && !member.is_running();
@@ -169,7 +169,7 @@ std::optional<proto::StripeGroup> plan_root_group(const proto::StripeGroup& grou
   admit_members(members);
   evict_members(members);
   retire_members(members);
-  add_unlisted_holders(members, environment);
+  add_unlisted_drives(members, environment);
   add_replacement(members, environment);
   proto::StripeGroup next = group;
   store_members(members, next);

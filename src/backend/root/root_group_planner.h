@@ -38,7 +38,7 @@ struct RootGroupEnvironment {
   absl::FunctionRef<std::optional<DriveId>(const std::vector<DriveId>& kept_drive_ids)>
       choose_drive;
   // The drives that store roots of the group and are no members of it. choose_drive omits them.
-  std::vector<DriveId> unlisted_holders;
+  std::vector<DriveId> unlisted_drives;
 };
 
 // The first version of a group on kRootReplicaCount drives.

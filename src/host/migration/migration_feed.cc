@@ -88,8 +88,8 @@ void MigrationFeed::add_hot_blocks(std::uint64_t destination_window_bytes,
   const Duration interval = now - std::exchange(last_transfer_time_, now);
   const double paid_bytes = std::chrono::duration<double>(interval).count() *
                             static_cast<double>(rate.paid_iops * kPaidIoBytes);
-  const double floor_bytes = std::min<double>(paid_bytes, kMaxHotBytesPerResponse);
-  sender_.add_blocks(response, std::max(window_bytes, static_cast<std::uint64_t>(floor_bytes)));
+  const double min_bytes = std::min<double>(paid_bytes, kMaxHotBytesPerResponse);
+  sender_.add_blocks(response, std::max(window_bytes, static_cast<std::uint64_t>(min_bytes)));
 }
 
 }  // namespace twinblk

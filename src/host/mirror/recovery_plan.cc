@@ -161,7 +161,7 @@ TimePoint find_lease_end(const proto::Fragment& fragment, const CopyReports& rep
   if (const CopyReport* owner = find_successor_report(reports, fragment.owner())) {
     return owner->receive_time;
   }
-  std::optional<TimePoint> proven_end;
+  std::optional<TimePoint> verified_end;
   TimePoint latest_end = TimePoint::min();
   for (const proto::Copy& copy : fragment.copies()) {
     if (const CopyReport* report = find_report(reports, copy)) {
@@ -170,11 +170,11 @@ TimePoint find_lease_end(const proto::Fragment& fragment, const CopyReports& rep
       const TimePoint end = report->receive_time + Duration(remaining);
       latest_end = std::max(latest_end, end);
       if (find_successor_report(reports, copy) != nullptr) {
-        proven_end = std::min(proven_end.value_or(end), end);
+        verified_end = std::min(verified_end.value_or(end), end);
       }
     }
   }
-  return proven_end.value_or(latest_end);
+  return verified_end.value_or(latest_end);
 }
 
 Sequence find_committed_sequence(const proto::Fragment& fragment, const CopyReports& reports) {

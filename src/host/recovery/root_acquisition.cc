@@ -24,7 +24,7 @@ Future<Result<RootState>> RootAcquisition::acquire_and_revert(RootVersion anchor
   // A later revert ends this lease, and is left to the next.
   const proto::VolumeRecord record = scope_.metadata.get_record();
   const Result<RootState> root = co_await volume_->acquire_root(anchor, trim_sequence);
-  if (!root.is_ok() || is_unproven(record) ||
+  if (!root.is_ok() || is_unverified(record) ||
       root->destaged_sequence + 1 != Sequence{record.revert().sequence()}) {
     co_return root;
   }

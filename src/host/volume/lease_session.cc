@@ -87,7 +87,7 @@ Future<> LeaseSession::run_session(std::optional<Handover> handover) {
     co_await scope_.metadata.wait_for_change();
   }
   root_session_.emplace(scope_, acquisition_.emplace(scope_), [this] { layers_.drop_parent(); });
-  if (is_hidden(record) || is_unproven(record)) {
+  if (is_hidden(record) || is_unverified(record)) {
     root_session_->start_without_log();
     root_session_->release_when_idle(Sequence{0});
     co_return;

@@ -229,7 +229,7 @@ Future<Status> Converter::record_inventories() {
 
 std::set<std::string> Converter::list_awaited_nodes(const Record& record) const {
   std::set<std::string> names = conversion::list_in_sync_nodes(map_);
-  const bool needs_all_nodes = std::ranges::any_of(record.groups(), &Record::Group::is_unproven);
+  const bool needs_all_nodes = std::ranges::any_of(record.groups(), &Record::Group::is_unverified);
   const auto source_indexes = index_sources(record);
   for (const proto::NodeRecord& node : context_.cache.list_storage_nodes()) {
     bool has_reported = true;
@@ -253,7 +253,7 @@ Future<Status> Converter::finish_if_converted() {
   if (!list_unconverted_names(context_.cache).empty() ||
       std::ranges::any_of(inventories_, has_objects) ||
       !context_.cache.get_unreadable_keys().empty() ||
-      context_.store.get_history().generation.is_unproven()) {
+      context_.store.get_history().generation.is_unverified()) {
     co_return Status();
   }
   Record record = record_;

@@ -44,7 +44,7 @@ std::unique_ptr<stripe::RootRegister> open_root_register(ManagerContext& context
 // A restore may have replaced a converted record by an older one. A second root's checkpoint would
 // then make the servers delete the first one's stripes. Returns true if `volume` had a root.
 Future<Result<bool>> adopt_existing_root(ManagerContext& context, proto::VolumeRecord& volume) {
-  if (!context.store.get_history().generation.is_unproven()) {
+  if (!context.store.get_history().generation.is_unverified()) {
     co_return false;
   }
   const std::vector<stripe::GroupId> group_ids =

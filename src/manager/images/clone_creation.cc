@@ -160,7 +160,7 @@ Future<Result<Transaction>> set_clone_parent(ManagerContext& context,
 
 Future<Status> complete_clone(Operation& operation, proto::VolumeView& view) {
   const proto::VolumeRecord clone = view.volume();
-  if (!clone.parent().is_incomplete() || is_unproven(clone)) {
+  if (!clone.parent().is_incomplete() || is_unverified(clone)) {
     co_return Status();
   }
   const Status status = co_await add_clone_reference(operation, clone);

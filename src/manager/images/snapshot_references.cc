@@ -28,7 +28,7 @@ constexpr Duration kLateRequestDelay = 15s;
 constexpr std::size_t kMaxConcurrentAttemptCount = 16;
 
 bool is_incomplete_clone(const proto::VolumeRecord& volume) {
-  return volume.parent().is_incomplete() && !is_unproven(volume) &&
+  return volume.parent().is_incomplete() && !is_unverified(volume) &&
          volume.deletion_phase() == proto::VolumeRecord::NOT_DELETED;
 }
 

@@ -83,11 +83,11 @@ void add_reasons(DrainProgress& progress, std::vector<std::string> reasons) {
 }
 
 // Such a record names no host, so whatever an otherwise empty host has in its log may belong to it.
-Future<DrainProgress> measure_unproven_logs(ManagerContext& context, std::string host) {
+Future<DrainProgress> measure_unverified_logs(ManagerContext& context, std::string host) {
   std::set<ShardId> shards;
   const proto::NodeRecord* node = context.cache.find_node(host);
   if (node != nullptr &&
-      std::ranges::any_of(std::views::values(context.cache.get_volumes()), is_unproven)) {
+      std::ranges::any_of(std::views::values(context.cache.get_volumes()), is_unverified)) {
     for (std::uint32_t index = 0; std::cmp_less(index, node->shards_size()); ++index) {
       shards.insert({host, index});
     }
@@ -129,7 +129,7 @@ Future<Result<DrainProgress>> measure_host_drain(ManagerContext& context, std::s
   CO_RETURN_IF_ERROR(release_status);
   const MetadataCache& cache = context.cache;
   if (cache.get_host_volume_ids(host).empty()) {
-    co_return co_await measure_unproven_logs(context, std::move(host));
+    co_return co_await measure_unverified_logs(context, std::move(host));
   }
   std::vector<proto::VolumeRecord> volumes;
   std::set<ShardId> shards;

@@ -21,13 +21,13 @@ constexpr std::size_t kReplicaRackCount = 3;
 constexpr std::size_t kCopyRackCount = 2;
 constexpr std::size_t kMaxListedVolumeCount = 5;
 
-constexpr const char* kKeeperWaitReason =
+constexpr const char* kReplicaNodeWaitReason =
     "commands depend on its replica of the metadata until most other storage nodes have one; start "
     "those that are down, or run `twinblk node remove --accept-metadata-loss` for the lost ones";
 
-bool is_outgoing_keeper(MetadataCache& cache, const std::string& name) {
-  return cache.get_replica_keepers().list_members().contains(name) &&
-         !select_replica_keepers(cache.list_storage_nodes()).contains(name);
+bool is_outgoing_replica_node(MetadataCache& cache, const std::string& name) {
+  return cache.get_replica_nodes().list_members().contains(name) &&
+         !select_replica_nodes(cache.list_storage_nodes()).contains(name);
 }
 
 // Afterward the cache reflects everything that was committed before the call.
@@ -207,8 +207,8 @@ Future<Result<admin::v1::Node>> try_drain_node(Operation& operation,
   CO_RETURN_IF_ERROR(status);
   auto progress = co_await measure_drain(operation.services, *node);
   CO_RETURN_IF_ERROR(progress);
-  if (is_outgoing_keeper(operation.context.cache, node->name())) {
-    progress->add_wait_reasons(kKeeperWaitReason);
+  if (is_outgoing_replica_node(operation.context.cache, node->name())) {
+    progress->add_wait_reasons(kReplicaNodeWaitReason);
   }
   if (request.mode() == admin::v1::DrainNodeRequest::WAIT) {
     CO_RETURN_IF_ERROR(validate_drain_complete(node->name(), *progress));
@@ -270,9 +270,9 @@ Future<Result<admin::v1::Node>> try_remove_node(Operation& operation,
   }
   status = co_await write_node_flags(operation, *node, true, true);
   CO_RETURN_IF_ERROR(status);
-  if (is_outgoing_keeper(context.cache, node->name())) {
+  if (is_outgoing_replica_node(context.cache, node->name())) {
     co_return make_error(ErrorCode::kTimeout, "{} is marked as removed, but {}", node->name(),
-                         kKeeperWaitReason);
+                         kReplicaNodeWaitReason);
   }
   status = co_await update_node_revocation(operation, *node);
   CO_RETURN_IF_ERROR(status);

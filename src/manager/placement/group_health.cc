@@ -213,7 +213,8 @@ void add_load(const FleetView& view, RedundancyReport& report) {
     report.load.capacity_iops += status.capacity_iops();
     report.load.completed_io_count += status.completed_io_count();
     report.load.saturated_shard_count += status.is_saturated() ? 1 : 0;
-    report.load.is_oversubscribed |= status.floor_divisor() > qos::kOversubscribedFloorDivisor;
+    report.load.is_oversubscribed |=
+        status.reservation_divisor() > qos::kOversubscribedReservationDivisor;
     const std::uint64_t percent =
         100 * status.allocated_bytes() /
         std::max<std::uint64_t>(status.allocated_bytes() + status.available_bytes(), 1);

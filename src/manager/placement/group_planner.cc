@@ -50,7 +50,7 @@ class GroupPlanner {
         incoming_bytes_(view.get_drives().size()) {}
 
   std::vector<Group> plan_changes(ErasureCode usual_code, std::uint32_t groups_per_drive) {
-    find_unlisted_holders();
+    find_unlisted_drives();
     GroupClass& roots = get_class(Group::ROOTS, kReplicatedCode);
     GroupClass& replicas = get_class(Group::UNITS, kReplicatedCode);
     GroupClass& usual = get_class(Group::UNITS, usual_code);
@@ -122,7 +122,7 @@ class GroupPlanner {
         .first->second;
   }
 
-  void find_unlisted_holders() {
+  void find_unlisted_drives() {
     for (const DriveView& drive : view_.get_drives()) {
       if (drive.report == nullptr || drive.is_removed()) {
         continue;
@@ -131,7 +131,7 @@ class GroupPlanner {
       for (const proto::GroupStatus& status : *drive.report->groups) {
         if (status.stored_bytes() > 0 &&
             std::ranges::count(group_ids, GroupId{status.group_id()}) == 0) {
-          unlisted_holders_[status.group_id()].push_back(&drive);
+          unlisted_drives_[status.group_id()].push_back(&drive);
         }
       }
     }
@@ -202,8 +202,8 @@ class GroupPlanner {
       return chosen->get_id();
     };
     RootGroupEnvironment environment{observe_drive, choose_drive};
-    for (const DriveView* holder : unlisted_holders_[group.id()]) {
-      environment.unlisted_holders.push_back(holder->get_id());
+    for (const DriveView* location : unlisted_drives_[group.id()]) {
+      environment.unlisted_drives.push_back(location->get_id());
     }
     add_next_version(group, plan_root_group(group, environment));
   }
@@ -251,10 +251,10 @@ class GroupPlanner {
       }
       return chosen;
     };
-    const auto holders = unlisted_holders_.find(group.id());
+    const auto locations = unlisted_drives_.find(group.id());
     UnitGroupEnvironment environment{.view = view_, .choose_drive = choose_drive};
-    if (holders != unlisted_holders_.end()) {
-      environment.unlisted_holders = holders->second;
+    if (locations != unlisted_drives_.end()) {
+      environment.unlisted_drives = locations->second;
     }
     add_next_version(group, plan_unit_group(group, environment));
   }
@@ -440,7 +440,7 @@ class GroupPlanner {
   const FleetView& view_;
   RandomGenerator generate_random_;
   std::map<std::tuple<Group::Kind, std::uint32_t, std::uint32_t>, GroupClass> classes_;
-  absl::flat_hash_map<std::uint64_t, std::vector<const DriveView*>> unlisted_holders_;
+  absl::flat_hash_map<std::uint64_t, std::vector<const DriveView*>> unlisted_drives_;
   // By drive index: its JOINING memberships, and the bytes that this plan moves to it.
   std::vector<std::uint32_t> incoming_counts_;
   std::vector<std::uint64_t> incoming_bytes_;

@@ -21,7 +21,7 @@ bool is_newer_version(const GroupTable& table, std::uint64_t group_id, std::uint
 
 RollbackEvidence find_rollback_evidence(const GroupTable& table, const FleetView& view) {
   RollbackEvidence evidence;
-  std::map<std::uint64_t, std::pair<std::uint64_t, std::size_t>> newest_holders;  // By group id.
+  std::map<std::uint64_t, std::pair<std::uint64_t, std::size_t>> newest_drives;  // By group id.
   for (const DriveView& drive : view.get_drives()) {
     if (drive.report == nullptr) {
       continue;
@@ -31,16 +31,16 @@ RollbackEvidence find_rollback_evidence(const GroupTable& table, const FleetView
     }
     for (const proto::GroupStatus& status : *drive.report->groups) {
       if (is_newer_version(table, status.group_id(), status.version())) {
-        auto& holder = newest_holders[status.group_id()];
-        holder = std::max(holder, {status.version(), view.get_index(drive.record.id())});
+        auto& location = newest_drives[status.group_id()];
+        location = std::max(location, {status.version(), view.get_index(drive.record.id())});
       }
     }
   }
   std::set<std::size_t> indexes;
-  for (const auto& [group_id, holder] : newest_holders) {
-    evidence.max_version = std::max(evidence.max_version, holder.first);
-    if (const DriveView& drive = view.get_drives()[holder.second];
-        indexes.insert(holder.second).second) {
+  for (const auto& [group_id, location] : newest_drives) {
+    evidence.max_version = std::max(evidence.max_version, location.first);
+    if (const DriveView& drive = view.get_drives()[location.second];
+        indexes.insert(location.second).second) {
       evidence.sources.push_back({drive.server->endpoint, drive.get_id()});
     }
   }

@@ -56,9 +56,9 @@ class UnitGroupPlanner {
     if (next_ || group_.state() == proto::StripeGroup::RETIRED) {
       return std::move(next_);
     }
-    add_unlisted_holders();
+    add_unlisted_drives();
     replace_members();
-    // The members' reports say nothing about a holder or a replacement that was just added.
+    // The members' reports say nothing about a location or a replacement that was just added.
     if (!next_) {
       advance_members();
     }
@@ -70,13 +70,13 @@ class UnitGroupPlanner {
   const proto::StripeGroup& get_planned_group() const { return next_ ? *next_ : group_; }
 
   // Such a drive may have the only copy of a unit, so it leaves as any other member does (B7).
-  void add_unlisted_holders() {
-    for (const DriveView* holder : environment_.unlisted_holders) {
-      const std::uint32_t unit_index = holder->get_group_status(group_).unit_index();
+  void add_unlisted_drives() {
+    for (const DriveView* location : environment_.unlisted_drives) {
+      const std::uint32_t unit_index = location->get_group_status(group_).unit_index();
       if (unit_index < get_code(group_).get_unit_count() &&
-          find_member(get_planned_group(), holder->get_id()) == nullptr) {
-        COUNT_PROBE("stripe_placement.unlisted_holder_added");
-        add_member(edit_group(), holder->record.id(), Member::OUTGOING, unit_index);
+          find_member(get_planned_group(), location->get_id()) == nullptr) {
+        COUNT_PROBE("stripe_placement.unlisted_drive_added");
+        add_member(edit_group(), location->record.id(), Member::OUTGOING, unit_index);
       }
     }
   }

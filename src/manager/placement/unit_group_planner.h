@@ -16,7 +16,7 @@ namespace twinblk::stripe {
 struct UnitGroupEnvironment {
   const FleetView& view;
   // The drives that store units of the group and are no members of it.
-  std::span<const DriveView* const> unlisted_holders;
+  std::span<const DriveView* const> unlisted_drives;
   // Returns a candidate that passes the filter to replace `replaced`, or null.
   absl::FunctionRef<const DriveView*(const DriveView& replaced, DriveFilter)> choose_drive;
 };

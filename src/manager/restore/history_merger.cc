@@ -165,11 +165,11 @@ class HistoryMerger {
     }
   }
 
-  // The refusal's source can have those of an earlier refusal. A proven generation has no keys that
-  // would show its updates to be later.
+  // The refusal's source can have those of an earlier refusal. A verified generation has no keys
+  // that would show its updates to be later.
   void erase_outdated_update_keys() {
     const auto generation = find_record<proto::GenerationRecord>(input_.former, kGenerationKey);
-    if (generation && !generation->is_unproven()) {
+    if (generation && !generation->is_unverified()) {
       std::erase_if(values_, [this](const auto& entry) {
         return entry.first.starts_with(kUpdateKeyPrefix) &&
                read_update_revision(values_, entry.first) <= input_.refused_revision;
@@ -238,7 +238,7 @@ class HistoryMerger {
     if (was_deleted_since(volume.id(), kVolumeKeyPrefix)) {
       return;
     }
-    if (current && !is_unproven(*current)) {
+    if (current && !is_unverified(*current)) {
       merge_updates(volume, input_.former, values_, *current);
       store_record(values_, key, *std::move(current));
       return;
@@ -266,7 +266,7 @@ class HistoryMerger {
       volume.set_name(choose_name(volume.name(), volume.id(), make_name_key));
       store_record(values_, make_name_key(volume.name()), std::move(name_record));
     }
-    if (!is_unproven(volume)) {
+    if (!is_unverified(volume)) {
       volume.set_epoch(get_generation_base(input_.generation));
       nodes_.translate_copies(volume);
     }

@@ -1,6 +1,6 @@
 #pragma once
 
-// Lifts refusals (I22). The proven records from before a restore that refused every volume are
+// Lifts refusals (I22). The verified records from before a restore that refused every volume are
 // added to the current ones, so nothing that either history confirmed is undone. It performs no
 // I/O.
 

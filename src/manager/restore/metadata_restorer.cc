@@ -115,7 +115,7 @@ MetadataRestorer::Reply<proto::SyncMetadataResponse> MetadataRestorer::sync_meta
   CO_RETURN_IF_ERROR(context_.cache.check_freshness());
   *response.body.mutable_position() = store_.sign_position(request.body.position());
   if (request.body.has_replica_revision() &&
-      context_.cache.get_replica_keepers().get_recipients().contains(peer.name) &&
+      context_.cache.get_replica_nodes().get_recipients().contains(peer.name) &&
       request.body.replica_revision() < store_.get_history().revision) {
     const MetadataReplica& replica = store_.get_replica();
     const proto::MetadataPosition position = store_.get_position();
@@ -307,7 +307,7 @@ Result<FormerPlans> MetadataRestorer::make_former_plans(const Command& command,
     if (former_plan.get_status().get_code() == ErrorCode::kTimeout) {
       return former_plan.get_status();
     }
-    if (former_plan.is_ok() && former_plan->is_source_proven) {
+    if (former_plan.is_ok() && former_plan->is_source_verified) {
       former_plans[refusal.restore_id()] = *std::move(former_plan);
     }
   }
@@ -370,7 +370,7 @@ Future<Result<admin::v1::RestoreMetadataResponse>> MetadataRestorer::describe_re
       continue;
     }
     response.set_volume_count(response.volume_count() + 1);
-    if (is_unproven(volume)) {
+    if (is_unverified(volume)) {
       response.add_refused_volumes(volume.name());
     }
   }

@@ -62,7 +62,7 @@ class MetadataRestorer {
   Future<Status> begin_session();
   void update_needed_replicas(const Command& command);
   Result<RestorePlan> make_plan(const Command& command, const FormerPlans& former_plans) const;
-  // Returns the proven ones, which may lift the refusals of `plan`.
+  // Returns the verified ones, which may lift the refusals of `plan`.
   Result<FormerPlans> make_former_plans(const Command& command, const RestorePlan& plan) const;
   Future<Status> finish_restore(const Command& command, proto::GenerationRecord generation);
   Future<Status> write_plan(proto::GenerationRecord generation, const PlanValues& values,

@@ -56,7 +56,7 @@ void NodeMerger::merge_nodes() {
       continue;
     }
     // The lift of an earlier refusal must keep this command too.
-    if (former_generation && former_generation->is_unproven()) {
+    if (former_generation && former_generation->is_unverified()) {
       node->set_command_id(former_node.command_id());
     }
     node->set_is_draining(former_node.is_draining());

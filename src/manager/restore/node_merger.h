@@ -7,7 +7,7 @@
 
 namespace twinblk {
 
-// Adds what the node records from before a refusal know to those of the unproven generation. The
+// Adds what the node records from before a refusal know to those of the unverified generation. The
 // running hosts registered with the latter, so its device generations stay. It performs no I/O.
 class NodeMerger {
  public:

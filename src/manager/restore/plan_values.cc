@@ -80,7 +80,7 @@ void refuse_volume(proto::VolumeRecord& volume, std::string_view cause) {
   if (is_hidden(volume)) {
     return;
   }
-  if (!is_unproven(volume)) {
+  if (!is_unverified(volume)) {
     volume.set_epoch(0);
     volume.clear_fragments();
     volume.clear_lease();

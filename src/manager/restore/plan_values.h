@@ -14,7 +14,7 @@ namespace twinblk {
 
 using PlanValues = std::map<std::string, std::string>;
 
-// Precedes each key of the proven records from before a restore that refused every volume.
+// Precedes each key of the verified records from before a restore that refused every volume.
 inline constexpr std::string_view kFormerKeyPrefix = "refusal/former/";
 // Precedes each key of a plan that is stored before it is applied.
 inline constexpr std::string_view kStagedKeyPrefix = "refusal/staged/";
@@ -62,7 +62,7 @@ void store_nested_values(PlanValues& values, std::string_view prefix, const Plan
 PlanValues take_nested_values(PlanValues& values, std::string_view prefix);
 
 void end_exports(proto::VolumeRecord& volume);
-// Makes the volume unproven, or replaces the cause if it already is. A hidden volume needs no
+// Makes the volume unverified, or replaces the cause if it already is. A hidden volume needs no
 // proof, since it has no log and its root lists its references.
 void refuse_volume(proto::VolumeRecord& volume, std::string_view cause);
 

@@ -9,7 +9,7 @@
 
 #include "base/probe.h"
 #include "manager/context.h"
-#include "manager/store/replica_keepers.h"
+#include "manager/store/replica_nodes.h"
 
 namespace twinblk {
 namespace {
@@ -24,34 +24,37 @@ constexpr Duration kMaxQuorumCheckTime = std::chrono::milliseconds(400);
 constexpr Duration kMaxQuorumSyncTime = std::chrono::milliseconds(1500);
 
 // The answers that complete a poll before its last call has ended.
-enum class PollGoal : std::uint8_t { kWriteQuorum, kRestoreQuorum, kEveryKeeper };
+enum class PollGoal : std::uint8_t { kWriteQuorum, kRestoreQuorum, kEveryReplicaNode };
 
-// One UpdateReplicaRequest to each keeper.
-class KeeperPoll {
+// One UpdateReplicaRequest to each replica node.
+class ReplicaNodePoll {
  public:
-  KeeperPoll(ManagerContext& context, KeeperConfiguration keepers, Revision revision)
-      : context_(context), keepers_(std::move(keepers)) {
+  ReplicaNodePoll(ManagerContext& context, ReplicaNodeConfiguration replica_nodes,
+                  Revision revision)
+      : context_(context), replica_nodes_(std::move(replica_nodes)) {
     request_.set_revision(revision);
-    for (const std::string& name : keepers_.get_recipients()) {
+    for (const std::string& name : replica_nodes_.get_recipients()) {
       if (const proto::NodeRecord* node = context.cache.find_node(name)) {
-        calls_.push_back(call_keeper({name, node->shards(0).address()}));
+        calls_.push_back(call_replica_node({name, node->shards(0).address()}));
       }
     }
   }
 
-  // The manager had seen these revisions before the keepers showed valid positions.
-  const KeeperRevisions& get_witnessed_revisions() const { return witnessed_revisions_; }
-  const KeeperRevisions& get_durable_revisions() const { return durable_revisions_; }
-  // A restore quorum keeps the revision through the loss of more keepers.
+  // The manager had seen these revisions before the replica nodes showed valid positions.
+  const ReplicaNodeRevisions& get_witnessed_revisions() const { return witnessed_revisions_; }
+  const ReplicaNodeRevisions& get_durable_revisions() const { return durable_revisions_; }
+  // A restore quorum keeps the revision through the loss of more replica nodes.
   bool is_worth_repeating() const {
-    return !keepers_.is_restore_quorum(list_current_keepers()) &&
-           keepers_.is_restore_quorum(updating_names_);
+    return !replica_nodes_.is_restore_quorum(list_current_replica_nodes()) &&
+           replica_nodes_.is_restore_quorum(updating_names_);
   }
-  bool has_write_quorum() const { return keepers_.is_write_quorum(list_current_keepers()); }
-  bool has_updating_write_quorum() const { return keepers_.is_write_quorum(updating_names_); }
+  bool has_write_quorum() const {
+    return replica_nodes_.is_write_quorum(list_current_replica_nodes());
+  }
+  bool has_updating_write_quorum() const { return replica_nodes_.is_write_quorum(updating_names_); }
   Status make_quorum_error() const {
-    std::set<std::string> names = keepers_.list_members();
-    std::erase_if(names, [current_names = list_current_keepers()](const std::string& name) {
+    std::set<std::string> names = replica_nodes_.list_members();
+    std::erase_if(names, [current_names = list_current_replica_nodes()](const std::string& name) {
       return current_names.contains(name);
     });
     return make_error(ErrorCode::kUnavailable,
@@ -68,7 +71,7 @@ class KeeperPoll {
     }
   }
 
-  // Fails if a keeper's position has shown a rollback.
+  // Fails if a replica node's position has shown a rollback.
   Future<Status> check_refusals() {
     if (!has_refusal_) {
       co_return Status();
@@ -80,19 +83,19 @@ class KeeperPoll {
   }
 
  private:
-  std::set<std::string> list_current_keepers() const {
-    return list_keepers_at(durable_revisions_, request_.revision());
+  std::set<std::string> list_current_replica_nodes() const {
+    return list_replica_nodes_at(durable_revisions_, request_.revision());
   }
 
   bool has_reached_goal(PollGoal goal) const {
     if (goal != PollGoal::kRestoreQuorum) {
       return goal == PollGoal::kWriteQuorum && has_write_quorum();
     }
-    const std::set<std::string> names = list_current_keepers();
-    return keepers_.is_restore_quorum(names) && keepers_.is_selected_quorum(names);
+    const std::set<std::string> names = list_current_replica_nodes();
+    return replica_nodes_.is_restore_quorum(names) && replica_nodes_.is_selected_quorum(names);
   }
 
-  Future<> call_keeper(Endpoint endpoint) {
+  Future<> call_replica_node(Endpoint endpoint) {
     const auto response = co_await context_.call_shard<proto::UpdateReplicaResponse>(
         endpoint, request_, kUpdateTimeout);
     if (response.is_ok()) {
@@ -121,11 +124,11 @@ class KeeperPoll {
   }
 
   ManagerContext& context_;
-  KeeperConfiguration keepers_;
+  ReplicaNodeConfiguration replica_nodes_;
   proto::UpdateReplicaRequest request_;
   std::size_t ended_count_ = 0;
-  KeeperRevisions witnessed_revisions_;
-  KeeperRevisions durable_revisions_;
+  ReplicaNodeRevisions witnessed_revisions_;
+  ReplicaNodeRevisions durable_revisions_;
   std::set<std::string> updating_names_;  // They answered, and were current within kMaxLagMs.
   bool has_refusal_ = false;
   std::vector<std::string> lag_descriptions_;
@@ -133,87 +136,89 @@ class KeeperPoll {
   std::vector<Future<>> calls_;
 };
 
-// `entry` is that of kKeepersKey.
-KeeperConfiguration decode_keepers(MetadataCache& cache, const KeyValue& entry) {
-  return entry.revision == cache.get_entry_revision(kKeepersKey)
-             ? cache.get_replica_keepers()
-             : KeeperConfiguration(entry.value, cache.list_storage_nodes());
+// `entry` is that of kReplicaNodesKey.
+ReplicaNodeConfiguration decode_replica_nodes(MetadataCache& cache, const KeyValue& entry) {
+  return entry.revision == cache.get_entry_revision(kReplicaNodesKey)
+             ? cache.get_replica_nodes()
+             : ReplicaNodeConfiguration(entry.value, cache.list_storage_nodes());
 }
 
-// Keepers that were replaced before `revision` must not confirm it.
-Future<Result<KeyValue>> read_keepers_entry(GuardedStore& store, Revision revision) {
+// Replica nodes that were replaced before `revision` must not confirm it.
+Future<Result<KeyValue>> read_replica_nodes_entry(GuardedStore& store, Revision revision) {
   return store.get_history().revision < revision
-             ? store.read_key(kKeepersKey)
-             : Future<Result<KeyValue>>::make_ready(store.get_replica().find_entry(kKeepersKey));
+             ? store.read_key(kReplicaNodesKey)
+             : Future<Result<KeyValue>>::make_ready(
+                   store.get_replica().find_entry(kReplicaNodesKey));
 }
 
 }  // namespace
 
-Future<Result<bool>> ReplicaQuorum::poll_keepers(KeyValue& entry) {
-  const KeeperConfiguration keepers = decode_keepers(context_.cache, entry);
+Future<Result<bool>> ReplicaQuorum::poll_replica_nodes(KeyValue& entry) {
+  const ReplicaNodeConfiguration replica_nodes = decode_replica_nodes(context_.cache, entry);
   const Revision record_revision = entry.revision;
   const Revision revision = context_.store.get_position().latest_revision();
   const TimePoint deadline = context_.loop.get_time() + std::chrono::milliseconds(kMaxLagMs);
-  std::optional<KeeperPoll> poll;
+  std::optional<ReplicaNodePoll> poll;
   do {
-    poll.emplace(context_, keepers, revision);
+    poll.emplace(context_, replica_nodes, revision);
     co_await poll->wait_for_answers(PollGoal::kRestoreQuorum);
     if (!poll->is_worth_repeating()) {
       break;
     }
     co_await context_.loop.sleep_for(kPollInterval);
-    // The keepers fetch from the watch, whose lag must not stop commands.
+    // The replica nodes fetch from the watch, whose lag must not stop commands.
   } while (context_.store.get_history().revision >= revision &&
            context_.loop.get_time() < deadline);
   const Status status = co_await poll->check_refusals();
   CO_RETURN_IF_ERROR(status);
-  Result<KeyValue> current_entry = co_await read_keepers_entry(context_.store, revision);
+  Result<KeyValue> current_entry = co_await read_replica_nodes_entry(context_.store, revision);
   CO_RETURN_IF_ERROR(current_entry);
   entry = *std::move(current_entry);
   if (entry.revision != record_revision) {
     co_return false;
   }
-  durable_revision_ = keepers.find_quorum_revision(poll->get_durable_revisions());
-  confirmed_revision_ = keepers.find_quorum_revision(poll->get_witnessed_revisions());
+  durable_revision_ = replica_nodes.find_quorum_revision(poll->get_durable_revisions());
+  confirmed_revision_ = replica_nodes.find_quorum_revision(poll->get_witnessed_revisions());
   for (const auto& [name, stored_revision] : poll->get_durable_revisions()) {
     stored_revisions_[name] = stored_revision;
   }
   if (durable_revision_ < revision) {
     COUNT_PROBE("manager.revision_not_replicated");
   }
-  std::optional<proto::KeeperRecord> record = keepers.plan_change(
-      list_keepers_at(poll->get_durable_revisions(), std::max<Revision>(record_revision, 1)));
-  // Before the first map there may be one keeper, whose failure would stop every later change.
+  std::optional<proto::ReplicaNodeRecord> record = replica_nodes.plan_change(
+      list_replica_nodes_at(poll->get_durable_revisions(), std::max<Revision>(record_revision, 1)));
+  // Before the first map there may be one replica node, whose failure would stop every later
+  // change.
   if (!record || !has_placement_map(context_.store.get_replica())) {
     co_return true;
   }
   record->set_revision(record_revision);
-  const auto written = co_await context_.records.write_record(kKeepersKey, *std::move(record));
+  const auto written = co_await context_.records.write_record(kReplicaNodesKey, *std::move(record));
   if (!written.is_ok() && written.get_status().get_code() != ErrorCode::kConflict) {
     co_return true;
   }
-  current_entry = co_await context_.store.read_key(kKeepersKey);
+  current_entry = co_await context_.store.read_key(kReplicaNodesKey);
   CO_RETURN_IF_ERROR(current_entry);
   entry = *std::move(current_entry);
   co_return entry.revision == record_revision;
 }
 
-// A command thus completes the change of keepers that it causes, if that is possible.
+// A command thus completes the change of replica nodes that it causes, if that is possible.
 Future<Status> ReplicaQuorum::run_round() {
-  KeyValue entry = context_.cache.get_entry(kKeepersKey);
+  KeyValue entry = context_.cache.get_entry(kReplicaNodesKey);
   Result<bool> is_complete = false;
   while (is_complete.is_ok() && !*is_complete) {
-    is_complete = co_await poll_keepers(entry);
+    is_complete = co_await poll_replica_nodes(entry);
   }
   co_return is_complete.get_status();
 }
 
-Future<> ReplicaQuorum::change_keepers_continuously() {
+Future<> ReplicaQuorum::change_replica_nodes_continuously() {
   while (true) {
     co_await context_.loop.sleep_for(kChangeInterval);
     if (context_.store.check_state().is_ok() && context_.cache.check_freshness().is_ok() &&
         has_placement_map(context_.store.get_replica()) &&
-        context_.cache.get_replica_keepers().needs_change()) {
+        context_.cache.get_replica_nodes().needs_change()) {
       std::ignore = co_await run_round();
     }
   }
@@ -262,7 +267,7 @@ Future<Status> ReplicaQuorum::poll_positions() {
   if (term_id != polled_term_id_) {
     const Status status = co_await context_.cache.wait_until_loaded();
     CO_RETURN_IF_ERROR(status);
-    KeeperPoll poll(context_, context_.cache.get_replica_keepers(), /*revision=*/0);
+    ReplicaNodePoll poll(context_, context_.cache.get_replica_nodes(), /*revision=*/0);
     co_await wait_at_most(context_.loop, kPositionPollTimeout,
                           poll.wait_for_answers(PollGoal::kWriteQuorum));
     polled_term_id_ = term_id;
@@ -276,15 +281,15 @@ Future<Status> ReplicaQuorum::poll_write_quorum(bool needs_sync) {
   const Revision revision = needs_sync ? context_.store.get_position().latest_revision() : 0;
   const TimePoint deadline =
       context_.loop.get_time() + (needs_sync ? kMaxQuorumSyncTime : kMaxQuorumCheckTime);
-  KeyValue entry = context_.cache.get_entry(kKeepersKey);
+  KeyValue entry = context_.cache.get_entry(kReplicaNodesKey);
   while (true) {
-    KeeperPoll poll(context_, decode_keepers(context_.cache, entry), revision);
+    ReplicaNodePoll poll(context_, decode_replica_nodes(context_.cache, entry), revision);
     co_await wait_at_most(context_.loop, deadline - context_.loop.get_time(),
                           poll.wait_for_answers(PollGoal::kWriteQuorum));
     status = co_await poll.check_refusals();
     CO_RETURN_IF_ERROR(status);
     const bool has_quorum = poll.has_write_quorum();
-    Result<KeyValue> current_entry = co_await read_keepers_entry(context_.store, revision);
+    Result<KeyValue> current_entry = co_await read_replica_nodes_entry(context_.store, revision);
     CO_RETURN_IF_ERROR(current_entry);
     const bool has_changed = current_entry->revision != entry.revision;
     lacks_write_quorum_ = !poll.has_updating_write_quorum() && !has_quorum;
@@ -298,7 +303,7 @@ Future<Status> ReplicaQuorum::poll_write_quorum(bool needs_sync) {
     }
     entry = *std::move(current_entry);
     if (!has_changed) {
-      // The keepers fetch from the watch, and have waited for it in vain.
+      // The replica nodes fetch from the watch, and have waited for it in vain.
       if (context_.store.get_history().revision < revision) {
         COUNT_PROBE("manager.fragment_waited_for_watch");
         context_.store.request_reload();
@@ -321,10 +326,10 @@ Future<Status> ReplicaQuorum::check_recent_term() {
 }
 
 Future<std::vector<std::string>> ReplicaQuorum::list_lagging_replicas() {
-  KeeperPoll poll(context_, context_.cache.get_replica_keepers(),
-                  context_.store.get_position().revision());
+  ReplicaNodePoll poll(context_, context_.cache.get_replica_nodes(),
+                       context_.store.get_position().revision());
   co_await wait_at_most(context_.loop, kUpdateTimeout,
-                        poll.wait_for_answers(PollGoal::kEveryKeeper));
+                        poll.wait_for_answers(PollGoal::kEveryReplicaNode));
   co_return poll.get_lag_descriptions();
 }
 

@@ -17,34 +17,37 @@ class ReplicaQuorum {
  public:
   explicit ReplicaQuorum(ManagerContext& context) : context_(context) {}
 
-  // Makes the keepers store the manager's latest revision. It also succeeds if they are silent for
-  // a second or lag by 10 s.
+  // Makes the replica nodes store the manager's latest revision. It also succeeds if they are
+  // silent for a second or lag by 10 s.
   Future<Status> replicate_revisions();
-  // True if a write quorum (KeeperQuorum) has `revision`, so that no restore undoes it (I22).
+  // True if a write quorum (ReplicaNodeQuorum) has `revision`, so that no restore undoes it (I22).
   bool is_durable(Revision revision) const;
   Future<Status> wait_until_durable(Revision revision);
-  // The same for the replica of one selected keeper.
+  // The same for the replica of one selected replica node.
   Future<Status> wait_until_stored(const std::string& name, Revision revision);
   // Waits until a write quorum has answered. Call it between the allocation of an id and a write
   // under that id, which a rolled-back etcd may have allocated twice.
   Future<Status> confirm_history();
   // Call it before a lease update. If etcd may just have been rolled back, it checks the positions
-  // of the keepers that answer in time. The update's commit fails if they have shown a rollback.
+  // of the replica nodes that answer in time. The update's commit fails if they have shown a
+  // rollback.
   Future<Status> check_recent_term();
   // These two surround the commit that opens a fragment (I1). They wait for a write quorum and no
-  // further keeper, and fail with kUnavailable, naming the others, if there is none. The first
-  // checks the keepers' positions if the last poll had no quorum, and the second makes them sync
-  // the latest revision.
+  // further replica node, and fail with kUnavailable, naming the others, if there is none. The
+  // first checks the replica nodes' positions if the last poll had no quorum, and the second makes
+  // them sync the latest revision.
   Future<Status> check_write_quorum();
   Future<Status> sync_write_quorum() { return quorum_sync_.request_read(); }
-  // Describes each keeper that answers, but whose replica has not been current for 10 s.
+  // Describes each replica node that answers, but whose replica has not been current for 10 s.
   Future<std::vector<std::string>> list_lagging_replicas();
-  // Changes the KeeperConfiguration whenever other keepers are selected. It never completes.
-  Future<> change_keepers_continuously();
+  // Changes the ReplicaNodeConfiguration whenever other replica nodes are selected. It never
+  // completes.
+  Future<> change_replica_nodes_continuously();
 
  private:
-  // `entry` is that of kKeepersKey. Returns false, and updates it, if the keepers have changed.
-  Future<Result<bool>> poll_keepers(KeyValue& entry);
+  // `entry` is that of kReplicaNodesKey. Returns false, and updates it, if the replica nodes have
+  // changed.
+  Future<Result<bool>> poll_replica_nodes(KeyValue& entry);
   Future<Status> run_round();
   Future<Status> poll_positions();
   Future<Status> poll_write_quorum(bool needs_sync);

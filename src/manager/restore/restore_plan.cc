@@ -13,7 +13,7 @@
 #include "manager/restore/history_merger.h"
 #include "manager/store/image_table.h"
 #include "manager/store/records.h"
-#include "manager/store/replica_keepers.h"
+#include "manager/store/replica_nodes.h"
 #include "metadata/incarnation.h"
 #include "metadata/lease/lease_transitions.h"
 #include "metadata/replica/metadata_replica.h"
@@ -56,16 +56,16 @@ class RestorePlanner {
     advance_volumes();
     advance_volume_ids();
     advance_group_table();
-    plan_.is_source_proven = general_cause_.empty();
+    plan_.is_source_verified = general_cause_.empty();
     if (input_.former_plans != nullptr) {
       update_refusals();
     }
     const bool needs_evidence = !refusals_.empty();
     find_unregistered_shards();
     mark_absent_nodes(needs_evidence);
-    // The nodes that return for a lift could not become keepers before it.
-    if (!plan_.is_source_proven || plan_.history.generation.is_unproven()) {
-      store_record(plan_.values, kKeepersKey, read_keepers().make_selected_record());
+    // The nodes that return for a lift could not become replica nodes before it.
+    if (!plan_.is_source_verified || plan_.history.generation.is_unverified()) {
+      store_record(plan_.values, kReplicaNodesKey, read_replica_nodes().make_selected_record());
     }
     if (!needs_evidence) {
       take_nested_values(plan_.values, kRefusalKeyPrefix);
@@ -89,8 +89,8 @@ class RestorePlanner {
     std::set<std::string> node_names;
   };
 
-  KeeperConfiguration read_keepers() const {
-    const auto entry = plan_.values.find(kKeepersKey);
+  ReplicaNodeConfiguration read_replica_nodes() const {
+    const auto entry = plan_.values.find(kReplicaNodesKey);
     return {entry == plan_.values.end() ? std::nullopt : std::optional(entry->second),
             list_records<proto::NodeRecord>(plan_.values, kNodeKeyPrefix)};
   }
@@ -340,7 +340,7 @@ class RestorePlanner {
            std::ranges::all_of(input_.reports, is_contained);
   }
 
-  // A compatible report includes the shard's registration, so another incarnation in a proven
+  // A compatible report includes the shard's registration, so another incarnation in a verified
   // record is its successor (I25).
   void find_unregistered_shards() {
     for (const auto& [shard, report] : input_.reports) {
@@ -352,12 +352,13 @@ class RestorePlanner {
           report.position().generation() < plan_.history.generation.generation() &&
           input_.source.follows_refusal_after(report.position());
       // merge_histories() clears the incarnation of a shard that has to register again.
-      const bool is_proven = general_cause_.empty() && !has_missed_refusal &&
-                             plan_.history.is_compatible_with(report.position()) &&
-                             (!node || node->incarnation() != report.incarnation());
-      if (!is_proven && (!node || std::cmp_greater_equal(shard.second, node->shards_size()) ||
-                         !is_registered_process(*node, node->shards(static_cast<int>(shard.second)),
-                                                report.incarnation()))) {
+      const bool is_verified = general_cause_.empty() && !has_missed_refusal &&
+                               plan_.history.is_compatible_with(report.position()) &&
+                               (!node || node->incarnation() != report.incarnation());
+      if (!is_verified &&
+          (!node || std::cmp_greater_equal(shard.second, node->shards_size()) ||
+           !is_registered_process(*node, node->shards(static_cast<int>(shard.second)),
+                                  report.incarnation()))) {
         plan_.unregistered_shards.insert(shard);
       }
     }
@@ -437,14 +438,15 @@ class RestorePlanner {
   }
 
   // Only the devices of all storage nodes show what another branch did to the map.
-  bool is_only_confirmed_branch(const std::set<std::string>& keepers, bool has_write_quorum) const {
+  bool is_only_confirmed_branch(const std::set<std::string>& replica_nodes,
+                                bool has_write_quorum) const {
     const auto has_replica = [this](const std::string& name) {
       const auto report = input_.reports.find({name, 0});
       return report != input_.reports.end() && report->second.has_replica_position();
     };
     return input_.lost_nodes.empty() &&
            (input_.has_every_confirmed_command ||
-            (has_write_quorum && std::ranges::all_of(keepers, has_replica)));
+            (has_write_quorum && std::ranges::all_of(replica_nodes, has_replica)));
   }
 
   bool has_contained_replica(const std::string& name) const {
@@ -567,16 +569,16 @@ class RestorePlanner {
                         "--lost-node for each one that is lost for good",
                         missing_count, fmt::join(missing_names, ", "));
     }
-    // A lost keeper counts too: the survivors may have been down while it followed etcd.
-    const KeeperConfiguration configuration = read_keepers();
-    const std::set<std::string> keepers = configuration.list_members();
-    std::set<std::string> names = keepers;
+    // A lost replica node counts too: the survivors may have been down while it followed etcd.
+    const ReplicaNodeConfiguration configuration = read_replica_nodes();
+    const std::set<std::string> replica_nodes = configuration.list_members();
+    std::set<std::string> names = replica_nodes;
     std::erase_if(names, [this](const std::string& name) { return !has_contained_replica(name); });
     if (!configuration.is_restore_quorum(names) &&
-        !is_only_confirmed_branch(keepers, configuration.is_write_quorum(names)) &&
+        !is_only_confirmed_branch(replica_nodes, configuration.is_write_quorum(names)) &&
         !is_etcd_intact()) {
       general_cause_ = fmt::format("only {} of {} storage nodes have a replica of the metadata",
-                                   names.size(), keepers.size());
+                                   names.size(), replica_nodes.size());
     }
     return {};
   }
@@ -647,11 +649,11 @@ class RestorePlanner {
          list_records<proto::VolumeRecord>(plan_.values, kVolumeKeyPrefix)) {
       const std::string key = make_volume_key(volume.id());
       const auto cause = causes_.find(key);
-      if (!is_unproven(volume) && (cause != causes_.end() || !general_cause_.empty())) {
+      if (!is_unverified(volume) && (cause != causes_.end() || !general_cause_.empty())) {
         COUNT_PROBE("manager.restore_refused_volume");
         refuse_volume(volume, cause != causes_.end() ? cause->second : general_cause_);
       }
-      if (!is_unproven(volume)) {
+      if (!is_unverified(volume)) {
         volume.set_epoch(get_generation_base(generation_));
         // The lost history may have removed its last reference.
         volume.set_needs_root_lease(volume.needs_root_lease() || is_hidden(volume));
@@ -714,7 +716,7 @@ class RestorePlanner {
   // The latest refusal comes first, since its former records have the commands about earlier ones.
   void update_refusals() {
     refusals_ = input_.refusals;
-    if (!plan_.is_source_proven) {
+    if (!plan_.is_source_verified) {
       // The source may precede the restore that used the stored records.
       take_nested_values(plan_.values, kFormerKeyPrefix);
       refusals_.push_back(describe_refusal());
@@ -730,7 +732,7 @@ class RestorePlanner {
     }
   }
 
-  // If it returns false, any proven former records are stored for a later restore.
+  // If it returns false, any verified former records are stored for a later restore.
   bool lift_refusal(const proto::Refusal& refusal, bool must_wait) {
     const std::uint64_t restore_id = refusal.restore_id();
     const std::string prefix = fmt::format("{}{:016x}/", kFormerKeyPrefix, restore_id);
@@ -757,7 +759,7 @@ class RestorePlanner {
       node.set_is_absent(node.role() == proto::NODE_ROLE_STORAGE &&
                          (needs_evidence || node.is_absent()) &&
                          !input_.reports.contains({node.name(), 0}));
-      if (!plan_.is_source_proven) {
+      if (!plan_.is_source_verified) {
         node.clear_command_id();
       }
       store_record(plan_.values, make_node_key(node.name()), node);
@@ -768,7 +770,7 @@ class RestorePlanner {
     proto::GenerationRecord& record = plan_.history.generation;
     const std::uint64_t cluster_id = record.cluster_id();
     record.Clear();
-    record.set_is_unproven(needs_evidence);
+    record.set_is_unverified(needs_evidence);
     record.mutable_refusals()->Add(refusals_.begin(), refusals_.end());
     record.set_cluster_id(cluster_id);
     record.set_generation(generation_);
@@ -796,7 +798,7 @@ class RestorePlanner {
   std::vector<const proto::TermList*> former_terms_;  // Of the former plans that are used.
   std::vector<proto::Refusal> refusals_;
   std::set<std::string> deleted_keys_;
-  // Why one volume, by key, or every volume is not proven to be current.
+  // Why one volume, by key, or every volume is not verified to be current.
   std::map<std::string, std::string> causes_;
   std::string general_cause_;
   std::map<std::uint64_t, DiscardedTerm> discarded_terms_;  // By id.

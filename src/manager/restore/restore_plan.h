@@ -14,7 +14,7 @@
 namespace twinblk {
 
 struct RestorePlan;
-// The proven plans for what preceded each refusal, by its restore_id.
+// The verified plans for what preceded each refusal, by its restore_id.
 using FormerPlans = std::map<std::uint64_t, RestorePlan>;
 
 struct RestoreInput {
@@ -35,7 +35,7 @@ struct RestoreInput {
 struct RestorePlan {
   PlanValues values;  // Every key.
   MetadataHistory history;
-  bool is_source_proven = false;
+  bool is_source_verified = false;
   bool has_former_records = false;  // Merged, or stored for a later restore.
   // They act under a registration that `values` lacks, and must stop before the plan is written.
   std::set<ReportingShard> unregistered_shards;

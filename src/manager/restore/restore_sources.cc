@@ -5,7 +5,7 @@
 #include <tuple>
 
 #include "manager/store/records.h"
-#include "manager/store/replica_keepers.h"
+#include "manager/store/replica_nodes.h"
 #include "metadata/replica/metadata_replica.h"
 
 namespace twinblk {
@@ -63,9 +63,10 @@ RestoreSource make_source(proto::MetadataSnapshot snapshot, MetadataHistory hist
       command_revision = std::max(command_revision, entry.revision());
     }
   }
-  KeeperConfiguration keepers(find_snapshot_entry(snapshot, kKeepersKey).value,
-                              list_snapshot_nodes(snapshot));
-  return {std::move(snapshot), std::move(history), std::move(keepers), is_etcd, command_revision};
+  ReplicaNodeConfiguration replica_nodes(find_snapshot_entry(snapshot, kReplicaNodesKey).value,
+                                         list_snapshot_nodes(snapshot));
+  return {std::move(snapshot), std::move(history), std::move(replica_nodes), is_etcd,
+          command_revision};
 }
 
 Revision find_branch_revision(const MetadataHistory& first, const MetadataHistory& second) {
@@ -311,7 +312,8 @@ bool RestoreSources::lacks_confirmed_command(const RestoreSource& source, Eviden
     if (replica->command_revision >= revision) {
       auto& names = names_by_branch[{revision, find_term_id(replica->history.terms, revision)}];
       names.insert(shard.first);
-      if (source.keepers.is_write_quorum(names) || replica->keepers.is_write_quorum(names)) {
+      if (source.replica_nodes.is_write_quorum(names) ||
+          replica->replica_nodes.is_write_quorum(names)) {
         return true;
       }
     }
@@ -326,7 +328,7 @@ bool RestoreSources::has_write_quorum(const RestoreSource& source, Evidence evid
       names.insert(shard.first);
     }
   }
-  return source.keepers.is_write_quorum(names);
+  return source.replica_nodes.is_write_quorum(names);
 }
 
 // A rollback makes the history branch, and the discarded branch can have the higher revisions. The
@@ -368,7 +370,7 @@ bool RestoreSources::has_every_confirmed_command(const RestoreSource& source,
            (source.contains_position(report.replica_position()) ||
             find_source(report.replica_position()) != nullptr);
   };
-  const std::set<std::string> names = source.keepers.list_members();
+  const std::set<std::string> names = source.replica_nodes.list_members();
   return !names.empty() && std::ranges::all_of(names, is_replica_known) &&
          !lacks_confirmed_command(source, evidence);
 }

@@ -12,7 +12,7 @@
 
 #include "base/types.h"
 #include "manager/store/metadata_history.h"
-#include "manager/store/replica_keepers.h"
+#include "manager/store/replica_nodes.h"
 #include "proto/metadata.pb.h"
 
 namespace twinblk {
@@ -34,7 +34,7 @@ struct RestoreSource {
 
   proto::MetadataSnapshot snapshot;
   MetadataHistory history;
-  KeeperConfiguration keepers;
+  ReplicaNodeConfiguration replica_nodes;
   bool is_etcd = false;
   Revision command_revision = 0;  // No later change can stem from a command.
   // For each reported term that is not known to continue the source, by id: the first revision that
@@ -97,8 +97,8 @@ class RestoreSources {
   }
   // Returns null if the reports contradict every source. The result lives as long as this object.
   const RestoreSource* select_source(Evidence evidence) const;
-  // True if every keeper has sent or named a replica, and no write quorum of them shares a command
-  // that `source` lacks.
+  // True if every replica node has sent or named a replica, and no write quorum of them shares a
+  // command that `source` lacks.
   bool has_every_confirmed_command(const RestoreSource& source, Evidence evidence) const;
   // The storage nodes whose own replica, on a discarded branch, may have confirmed an undrain that
   // `source` does not contradict.

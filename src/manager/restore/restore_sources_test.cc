@@ -20,7 +20,7 @@ proto::MetadataSnapshot make_snapshot(const MetadataHistory& history) {
   return snapshot;
 }
 
-TEST(RestoreSourcesTest, ReplicaOutranksARolledBackEtcdThatItsKeepersLatestTermFollows) {
+TEST(RestoreSourcesTest, ReplicaOutranksARolledBackEtcdThatItsReplicaNodesLatestTermFollows) {
   MetadataHistory replica{.revision = 25};
   replica.generation.set_cluster_id(1);
   replica.append_term(1, 2);

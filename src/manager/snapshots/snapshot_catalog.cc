@@ -75,7 +75,7 @@ Future<Result<api::DeleteSnapshotResponse>> try_delete_snapshot(
   }
   Result<proto::VolumeRecord> volume = co_await records.read_volume(name_record->volume_id());
   CO_RETURN_IF_ERROR(volume);
-  CO_RETURN_IF_ERROR(require_proven_snapshots(*volume));
+  CO_RETURN_IF_ERROR(require_verified_snapshots(*volume));
   const std::string key = make_snapshot_key(volume->id(), name->snapshot);
   auto snapshot = co_await records.read_record<proto::SnapshotRecord>(key);
   CO_RETURN_IF_ERROR(snapshot);

@@ -47,7 +47,7 @@ Future<Status> erase_pending_snapshots(ManagerContext& context, std::uint64_t vo
                                        std::set<std::uint64_t> snapshot_ids) {
   Result<proto::VolumeRecord> volume = co_await context.records.read_volume(volume_id);
   CO_RETURN_IF_ERROR(volume);
-  CO_RETURN_IF_ERROR(require_proven_snapshots(*volume));
+  CO_RETURN_IF_ERROR(require_verified_snapshots(*volume));
   auto& pending = *volume->mutable_pending_snapshots();
   const auto end = std::remove_if(pending.begin(), pending.end(), [&](const auto& snapshot) {
     return snapshot_ids.contains(snapshot.id());

@@ -145,7 +145,7 @@ std::vector<ExportRecord> list_active_exports(const ManagerContext& context,
   auto records = list_cached_records<ExportRecord>(context, make_snapshot_export_key(host, ""));
   std::erase_if(records, [&](const ExportRecord& record) {
     const proto::VolumeRecord* volume = context.cache.find_volume(record.snapshot().volume_id());
-    return record.state() != ExportRecord::ACTIVE || volume == nullptr || is_unproven(*volume);
+    return record.state() != ExportRecord::ACTIVE || volume == nullptr || is_unverified(*volume);
   });
   return records;
 }
@@ -209,7 +209,7 @@ Future<Result<api::DetachSnapshotResponse>> try_detach_snapshot(
     operation.add_fence_comparison(transaction);
     if (volume.get_status().get_code() != ErrorCode::kNotFound) {
       CO_RETURN_IF_ERROR(volume);
-      CO_RETURN_IF_ERROR(require_proven_snapshots(*volume));
+      CO_RETURN_IF_ERROR(require_verified_snapshots(*volume));
       record_undone_command(*volume, record->command_id());
       add_conditional_write(transaction, make_volume_key(volume->id()), *volume);
     }

@@ -117,8 +117,8 @@ void bind_snapshot(const MetadataCache& cache, const admin::v1::BindCommandReque
   binding.set_snapshot_export_id(record.is_ok() ? record->id() : 0);
 }
 
-Status require_proven_snapshots(const proto::VolumeRecord& volume) {
-  if (is_unproven(volume)) {
+Status require_verified_snapshots(const proto::VolumeRecord& volume) {
+  if (is_unverified(volume)) {
     return make_error(ErrorCode::kRefused, "the snapshots of volume {} are refused with it: {}",
                       volume.name(), volume.refusal());
   }
@@ -141,7 +141,7 @@ Status validate_creating_command(const Operation& operation, const proto::Volume
   if (operation.binding && volume.id() >= operation.binding->next_volume_id()) {
     return operation.make_superseded_error("created volume " + volume.name());
   }
-  return require_proven_snapshots(volume);
+  return require_verified_snapshots(volume);
 }
 
 }  // namespace twinblk

@@ -66,8 +66,8 @@ Future<Status> wait_until_destaged(Operation& operation, proto::SnapshotRecord s
 void bind_snapshot(const MetadataCache& cache, const admin::v1::BindCommandRequest& request,
                    admin::v1::CommandBinding& binding);
 
-// Fails if a restore has not proven the volume's records, which include its snapshots.
-Status require_proven_snapshots(const proto::VolumeRecord& volume);
+// Fails if a restore has not verified the volume's records, which include its snapshots.
+Status require_verified_snapshots(const proto::VolumeRecord& volume);
 
 // Makes the late calls of a command fail, because what it created is being deleted.
 void record_undone_command(proto::VolumeRecord& volume, std::uint64_t command_id);

@@ -129,15 +129,15 @@ Status ClusterMembership::check_device_contents(std::uint64_t cluster_id,
   return record_refusal(node_name, error, {}, now);
 }
 
-Status ClusterMembership::check_unproven_claim(const std::string& node_name,
-                                               const proto::MetadataPosition& position,
-                                               TimePoint now) {
+Status ClusterMembership::check_unverified_claim(const std::string& node_name,
+                                                 const proto::MetadataPosition& position,
+                                                 TimePoint now) {
   std::erase_if(claim_expiries_, [now](const auto& entry) { return entry.second <= now; });
   claim_expiries_[node_name] = now + kRefusalLifetime;
   if (std::ssize(claim_expiries_) >= kMinWitnessCount) {
     return {};
   }
-  COUNT_PROBE("manager.unproven_claim_refused");
+  COUNT_PROBE("manager.unverified_claim_refused");
   const Status error = make_error(
       ErrorCode::kRefused,
       "node {} is refused: it claims revision={}, which etcd lacks and no manager has signed. If "

@@ -27,8 +27,8 @@ class ClusterMembership {
                                const proto::DeviceOrigin& device, TimePoint now);
   // For a position that etcd lacks and no manager has signed. It may stem from an earlier release
   // or authority, so it fails only until a second node has one too.
-  Status check_unproven_claim(const std::string& node_name, const proto::MetadataPosition& position,
-                              TimePoint now);
+  Status check_unverified_claim(const std::string& node_name,
+                                const proto::MetadataPosition& position, TimePoint now);
   // Records that a node of this cluster is refused because of its position, and returns `error`.
   Status refuse_member(const std::string& node_name, Status error, TimePoint now);
 

@@ -21,7 +21,7 @@ using Generation = proto::GenerationRecord;
 constexpr Duration kRetryDelay = 50ms;
 // During a longer outage, other managers may have committed what a rollback then removed.
 constexpr Duration kMaxOutageWithoutTerm = 1s;
-constexpr Duration kMaxReplicaLag = 3s;        // Of a keeper that runs and reaches a manager.
+constexpr Duration kMaxReplicaLag = 3s;        // Of a replica node that runs and reaches a manager.
 constexpr Duration kMaxWitnessDelay = 2500ms;  // Until a running node sends its position.
 constexpr int kMaxSentTermCount = 128;
 // etcd's first write has revision 2, so no key has this one.
@@ -49,8 +49,8 @@ bool is_position_accepted(const MetadataHistory& history, const proto::MetadataP
     return true;  // The node reported to the restore.
   }
   // The node missed the refusal, and the restore that admits it needs its journal for the lift.
-  if (generation.is_unproven() && position.generation() < generation.generation() &&
-      position.cluster_id() != 0 && !position.is_unproven()) {
+  if (generation.is_unverified() && position.generation() < generation.generation() &&
+      position.cluster_id() != 0 && !position.is_unverified()) {
     return false;
   }
   return history.contains_position(position) && (position.generation() < generation.generation() ||
@@ -218,7 +218,7 @@ Future<Result<Revision>> GuardedStore::commit(Transaction transaction) {
   const Revision start_revision = latest_revision_;
   // A manager whose watch lags must not write during or after a restore.
   transaction.comparisons.push_back({kGenerationKey, history_.generation.revision()});
-  if (history_.generation.is_unproven() &&
+  if (history_.generation.is_unverified() &&
       std::ranges::any_of(transaction.mutations,
                           std::bind_front(ends_object, std::cref(replica_)))) {
     transaction.mutations.push_back({kDeletionKey, "1"});
@@ -327,16 +327,17 @@ Future<Status> GuardedStore::verify_history(std::string node_name,
 Status GuardedStore::verify_claim(const MetadataHistory& history, const std::string& node_name,
                                   const proto::MetadataPosition& position) {
   const Generation& generation = history.generation;
-  const auto shows_rollback = [&](const proto::MetadataPosition& proven) {
-    return proven.cluster_id() == generation.cluster_id() &&
-           proven.generation() >= generation.generation() && !is_position_accepted(history, proven);
+  const auto shows_rollback = [&](const proto::MetadataPosition& verified) {
+    return verified.cluster_id() == generation.cluster_id() &&
+           verified.generation() >= generation.generation() &&
+           !is_position_accepted(history, verified);
   };
   // Another cluster id has already needed two nodes.
   if ((position.cluster_id() != 0 && position.cluster_id() != generation.cluster_id()) ||
-      std::ranges::any_of(signer_.list_proven_positions(position), shows_rollback)) {
+      std::ranges::any_of(signer_.list_verified_positions(position), shows_rollback)) {
     return {};
   }
-  return membership_.check_unproven_claim(node_name, position, loop_.get_time());
+  return membership_.check_unverified_claim(node_name, position, loop_.get_time());
 }
 
 Future<Status> GuardedStore::compare_position(MetadataHistory history,
@@ -354,7 +355,7 @@ Future<Status> GuardedStore::compare_position(MetadataHistory history,
                    "{} did not report to the restore of generation={} and may have seen metadata "
                    "that it lacks; {}",
                    witness_name, generation.generation(),
-                   generation.is_unproven()
+                   generation.is_unverified()
                        ? "start the other absent nodes, and repeat `twinblk metadata restore`"
                        : "empty the node's device and state directory");
     co_return node_name ? membership_.refuse_member(*node_name, error, loop_.get_time()) : error;

@@ -145,8 +145,8 @@ void MetadataCache::apply_entry(const KeyValue& entry) {
     status = cluster.get_status();
   } else if (entry.key == kRevocationsKey) {
     status = apply_revocations(entry);
-  } else if (entry.key == kKeepersKey) {
-    records_.replica_keepers.reset();
+  } else if (entry.key == kReplicaNodesKey) {
+    records_.replica_nodes.reset();
   }
   if (status.is_ok()) {
     records_.unreadable_keys.erase(entry.key);
@@ -230,7 +230,7 @@ Status MetadataCache::apply_node(const KeyValue& entry) {
   Status status = replace_record(records_.nodes, name, entry);
   node = find_node(name);
   if (node == nullptr || node->role() == proto::NODE_ROLE_STORAGE) {
-    records_.replica_keepers.reset();
+    records_.replica_nodes.reset();
   }
   if (node != nullptr && node->role() == proto::NODE_ROLE_HOST && !node->is_draining() &&
       !node->is_removed() && is_fully_registered(*node)) {
@@ -280,11 +280,11 @@ std::vector<proto::NodeRecord> MetadataCache::list_storage_nodes() const {
   return nodes;
 }
 
-const KeeperConfiguration& MetadataCache::get_replica_keepers() {
-  if (!records_.replica_keepers) {
-    records_.replica_keepers.emplace(get_entry(kKeepersKey).value, list_storage_nodes());
+const ReplicaNodeConfiguration& MetadataCache::get_replica_nodes() {
+  if (!records_.replica_nodes) {
+    records_.replica_nodes.emplace(get_entry(kReplicaNodesKey).value, list_storage_nodes());
   }
-  return *records_.replica_keepers;
+  return *records_.replica_nodes;
 }
 
 bool MetadataCache::is_volume_deleted(std::uint64_t volume_id) const {

@@ -15,7 +15,7 @@
 #include "manager/store/image_table.h"
 #include "manager/store/partner_selector.h"
 #include "manager/store/records.h"
-#include "manager/store/replica_keepers.h"
+#include "manager/store/replica_nodes.h"
 #include "metadata/coalesced_read.h"
 #include "metadata/metadata_store.h"
 
@@ -66,7 +66,7 @@ class MetadataCache {
   }
 
   std::vector<proto::NodeRecord> list_storage_nodes() const;
-  const KeeperConfiguration& get_replica_keepers();
+  const ReplicaNodeConfiguration& get_replica_nodes();
   // True only if this cluster allocated the id and the volume or image was deleted since.
   bool is_volume_deleted(std::uint64_t volume_id) const;
   // The latest such ids, of those whose deletion this cache has watched.
@@ -91,7 +91,7 @@ class MetadataCache {
     ImageTable images;
     std::deque<std::uint64_t> removed_ids;  // Of the latest volumes and images, oldest first.
     PartnerSelector partner_selector;
-    std::optional<KeeperConfiguration> replica_keepers;  // Computed on demand.
+    std::optional<ReplicaNodeConfiguration> replica_nodes;  // Computed on demand.
   };
 
   Future<Status> wait_for_store_revision();

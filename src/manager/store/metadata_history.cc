@@ -52,7 +52,7 @@ proto::MetadataPosition MetadataHistory::get_position() const {
   position.set_cluster_id(generation.cluster_id());
   position.set_generation(generation.generation());
   position.set_restore_id(generation.restore_id());
-  position.set_is_unproven(generation.is_unproven());
+  position.set_is_unverified(generation.is_unverified());
   *position.mutable_refusals() = generation.refusals();
   if (!terms.terms().empty()) {
     position.set_term_id(terms.terms().rbegin()->id());

@@ -21,16 +21,16 @@ inline constexpr const char* kFlagVersionKey = "node-flag-version";
 // Written once in each term in which a command confirms an attachment of an earlier term.
 inline constexpr const char* kUnchangedAttachmentKey = "unchanged-attachment";
 inline constexpr std::string_view kRefusalKeyPrefix = "refusal/";
-// While the generation is unproven, each transaction that may end a volume or image writes it.
+// While the generation is unverified, each transaction that may end a volume or image writes it.
 inline constexpr const char* kDeletionKey = "refusal/deletion";
 inline constexpr std::string_view kUpdateKeyPrefix = "refusal/updates/";
 
-// The key exists if a command has set that rate in an unproven generation. Its value is the
+// The key exists if a command has set that rate in an unverified generation. Its value is the
 // revision of the record that the command replaced, which orders the commands of different
 // histories.
 std::string make_update_key(std::uint64_t volume_id, std::string_view field_name);
 
-// The result exists if a command has deleted the name or image record `key` in an unproven
+// The result exists if a command has deleted the name or image record `key` in an unverified
 // generation. Its value is a revision of that generation.
 std::string make_deleted_name_key(std::string_view key);
 

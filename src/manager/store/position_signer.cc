@@ -27,7 +27,7 @@ proto::MetadataPosition PositionSigner::sign_position(proto::MetadataPosition po
   return position;
 }
 
-std::vector<proto::MetadataPosition> PositionSigner::list_proven_positions(
+std::vector<proto::MetadataPosition> PositionSigner::list_verified_positions(
     const proto::MetadataPosition& position) {
   std::vector<proto::MetadataPosition> positions;
   for (const proto::PositionProof* proof :
@@ -37,9 +37,10 @@ std::vector<proto::MetadataPosition> PositionSigner::list_proven_positions(
     }
     const Result<PeerIdentity> signer =
         network_.verify_signature(make_signed_message(proof->position()), proof->signature());
-    proto::MetadataPosition proven;
-    if (signer.is_ok() && signer->role == "manager" && proven.ParseFromString(proof->position())) {
-      positions.push_back(std::move(proven));
+    proto::MetadataPosition verified;
+    if (signer.is_ok() && signer->role == "manager" &&
+        verified.ParseFromString(proof->position())) {
+      positions.push_back(std::move(verified));
     }
   }
   return positions;

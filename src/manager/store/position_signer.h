@@ -15,7 +15,7 @@ class PositionSigner {
   // The result has no proof if the manager's key is unusable.
   proto::MetadataPosition sign_position(proto::MetadataPosition position);
   // Returns the positions in those proofs of `position` that a manager has signed.
-  std::vector<proto::MetadataPosition> list_proven_positions(
+  std::vector<proto::MetadataPosition> list_verified_positions(
       const proto::MetadataPosition& position);
 
  private:

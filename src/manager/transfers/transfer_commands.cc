@@ -148,7 +148,7 @@ Future<Status> publish_staging_volume(Operation& operation,
   if (volume->name() == name) {
     co_return Status();
   }
-  if (!is_staging_name(volume->name()) || is_unproven(*volume) ||
+  if (!is_staging_name(volume->name()) || is_unverified(*volume) ||
       volume->deletion_phase() != proto::VolumeRecord::NOT_DELETED) {
     co_return make_error(ErrorCode::kFailedPrecondition, "{} is not a usable staging volume",
                          volume->name());

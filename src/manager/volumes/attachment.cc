@@ -124,7 +124,7 @@ Future<Result<proto::NodeRecord>> read_usable_host(ManagerContext& context, std:
 Future<Status> change_attached_host(Operation& operation, NamedVolume& volume,
                                     const admin::v1::AttachVolumeRequest& request) {
   const proto::VolumeRecord& record = volume.get_record();
-  if (is_unproven(record)) {
+  if (is_unverified(record)) {
     co_return Status(ErrorCode::kRefused, record.refusal());
   }
   if (is_salvage_in_progress(volume.name, record)) {
@@ -338,7 +338,7 @@ Future<Result<admin::v1::Volume>> try_destage_volume(
   const Result<NamedVolume> volume = co_await read_named_volume(operation, request.name());
   CO_RETURN_IF_ERROR(volume);
   const proto::VolumeRecord& record = volume->get_record();
-  if (is_unproven(record)) {
+  if (is_unverified(record)) {
     co_return make_error(ErrorCode::kRefused, "volume {} is refused: {}", record.name(),
                          record.refusal());
   }

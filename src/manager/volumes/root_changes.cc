@@ -33,7 +33,7 @@ Future<Result<proto::SnapshotCatalog>> change_root(Operation& operation, std::ui
   if (record.root_commit_number() == 0) {
     co_return make_error(ErrorCode::kTimeout, "volume {} has no root yet", record.name());
   }
-  if (options.should_destage && is_unproven(record)) {
+  if (options.should_destage && is_unverified(record)) {
     co_return Status(ErrorCode::kRefused, record.refusal());
   }
   if (!changes.added_references().empty()) {

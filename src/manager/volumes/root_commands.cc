@@ -14,7 +14,7 @@ namespace {
 
 // The records of a returning log would otherwise be destaged over the revert.
 Future<Status> require_empty_log(Operation& operation, const proto::VolumeRecord& record) {
-  if (record.fragments().empty() && !is_unproven(record)) {
+  if (record.fragments().empty() && !is_unverified(record)) {
     co_return Status();
   }
   const VolumeHealth health = co_await check_lasting_refusal(operation, record);
@@ -80,7 +80,7 @@ Future<Status> store_revert(Operation& operation, const proto::VolumeRecord& rec
 
 Future<Status> start_flattening(Operation& operation, proto::VolumeView& view) {
   const proto::VolumeRecord& record = view.volume();
-  if (is_unproven(record)) {
+  if (is_unverified(record)) {
     co_return Status(ErrorCode::kRefused, record.refusal());
   }
   if (record.parent().is_incomplete()) {

@@ -45,7 +45,8 @@ Future<Status> remove_clone_reference(Operation& operation, std::uint64_t clone_
   }
 }
 
-// A clone, image or export has a record before it has a reference, so proven records list them all.
+// A clone, image or export has a record before it has a reference, so verified records list them
+// all.
 Future<Result<bool>> check_records_refer_to(ManagerContext& context, std::uint64_t volume_id) {
   const Status status = co_await context.cache.synchronize();
   CO_RETURN_IF_ERROR(status);
@@ -62,7 +63,7 @@ Future<Result<bool>> check_records_refer_to(ManagerContext& context, std::uint64
   };
   const std::vector<KeyValue> exports =
       context.store.get_replica().list_entries(std::string(kSnapshotExportKeyPrefix));
-  co_return context.store.get_history().generation.is_unproven() ||
+  co_return context.store.get_history().generation.is_unverified() ||
       !cache.get_unreadable_keys().empty() ||
       std::ranges::any_of(std::views::values(cache.get_volumes()), is_clone) ||
       std::ranges::any_of(std::views::values(cache.get_image_table().get_images()), is_image) ||
@@ -91,7 +92,7 @@ void RootMaintenance::start_volume_tasks() {
   std::vector<std::uint64_t> unflattened_ids;
   std::vector<std::uint64_t> flattened_ids;
   for (const auto& [volume_id, record] : context_.cache.get_volumes()) {
-    if (record.has_released_parent() && !is_unproven(record)) {
+    if (record.has_released_parent() && !is_unverified(record)) {
       flattened_ids.push_back(volume_id);
     }
     if (!has_root_work(record)) {

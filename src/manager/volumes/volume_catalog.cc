@@ -138,7 +138,7 @@ void describe_copies(const proto::VolumeRecord& record, admin::v1::Volume& volum
   }
 }
 
-// The other rates of an unproven volume may be outdated, so a lift replaces those.
+// The other rates of an unverified volume may be outdated, so a lift replaces those.
 void mark_changed_rates(const admin::v1::UpdateVolumeRequest& request,
                         const proto::VolumeRecord& record, Transaction& transaction) {
   const auto mark_field = [&](std::string_view name, bool is_changed) {
@@ -304,7 +304,7 @@ admin::v1::Volume describe_volume(const proto::NameRecord& name, const proto::Vo
     volume.set_problem("flattening is stalled: " + report.flatten_problem());
   }
   volume.set_has_statistics(health.has_holder_report ||
-                            (record.fragments().empty() && !is_unproven(record)));
+                            (record.fragments().empty() && !is_unverified(record)));
   volume.set_flatten_remaining_bytes(report.flatten_remaining_bytes());
   if (report.has_usage()) {
     describe_usage(report.usage(), volume);
@@ -475,7 +475,7 @@ Future<Result<admin::v1::Volume>> try_update_volume(Operation& operation,
   CO_RETURN_IF_ERROR(apply_update(record, request));
   proto::VolumeView view = volume->view;
   const std::vector<std::string> hosts = list_exporting_hosts(record);
-  const bool may_be_merged = operation.context.store.get_history().generation.is_unproven();
+  const bool may_be_merged = operation.context.store.get_history().generation.is_unverified();
   if (!has_same_parameters(record, volume->get_record()) ||
       (may_be_merged && record.update_command_id() != operation.get_command_id())) {
     CO_RETURN_IF_ERROR(check_bound_update(operation, record));
@@ -512,7 +512,7 @@ Future<Status> delete_volume_record(Operation& operation, const proto::VolumeRec
   transaction.mutations.push_back({make_name_key(record.name()), std::nullopt});
   add_volume_deletion(record, operation.context.store.get_history().generation.generation(),
                       transaction);
-  if (is_unproven(record)) {
+  if (is_unverified(record)) {
     mark_deleted_name(operation.context, make_name_key(record.name()), transaction);
   }
   const Result<Revision> revision = co_await commit_deletion(

@@ -12,10 +12,10 @@ namespace twinblk {
 namespace {
 
 bool may_have_references(const proto::VolumeRecord& record) {
-  // An unproven record may be older than the first reference.
+  // An unverified record may be older than the first reference.
   return record.deletion_phase() != proto::VolumeRecord::UNREFERENCED &&
          (record.may_have_references() ||
-          (is_unproven(record) && record.root_commit_number() != 0));
+          (is_unverified(record) && record.root_commit_number() != 0));
 }
 
 proto::PendingTombstoneRecord make_pending_tombstone(const proto::VolumeRecord& record) {

@@ -18,7 +18,7 @@ Status validate_rename(const Operation& operation, const NamedVolume& volume) {
                       "volume {} is an incomplete copy; finish its salvage first", record.name());
   }
   // The restore that lifts a refusal would bring the former name back.
-  if (is_unproven(record)) {
+  if (is_unverified(record)) {
     return make_error(ErrorCode::kRefused, "volume {} is refused: {}", record.name(),
                       record.refusal());
   }

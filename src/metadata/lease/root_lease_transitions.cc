@@ -14,7 +14,7 @@ bool is_without_hosts(const proto::VolumeRecord& record) {
 }
 
 bool needs_flattening(const proto::VolumeRecord& record) {
-  return !is_unproven(record) &&
+  return !is_unverified(record) &&
          (record.has_legacy_layer() || (record.has_parent() && record.should_flatten()));
 }
 
@@ -34,7 +34,7 @@ void grant_lease(proto::VolumeRecord& record, const proto::Copy& holder) {
   proto::Lease& lease = *record.mutable_lease();
   lease.set_host(holder.host());
   lease.set_incarnation(holder.incarnation());
-  if (is_unproven(record)) {
+  if (is_unverified(record)) {
     lease.set_epoch(lease.epoch() + 1);
   } else {
     record.set_epoch(record.epoch() + 1);
@@ -57,7 +57,7 @@ void grant_root_lease(proto::VolumeRecord& record, const std::string& host,
 
 void end_lease(proto::VolumeRecord& record) {
   record.set_takeover_count(0);
-  if (is_unproven(record)) {
+  if (is_unverified(record)) {
     record.mutable_lease()->clear_host();
     return;
   }

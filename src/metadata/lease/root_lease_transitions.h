@@ -14,7 +14,7 @@ namespace twinblk {
 
 // True if a restore could not prove that the record is current (I22). Such a volume is never
 // attached.
-inline bool is_unproven(const proto::VolumeRecord& record) {
+inline bool is_unverified(const proto::VolumeRecord& record) {
   return record.epoch() == 0 && !record.refusal().empty();
 }
 
@@ -33,8 +33,8 @@ bool has_root_work(const proto::VolumeRecord& record);
 // lack the record's revert.
 Sequence get_min_destaged_sequence(const proto::VolumeRecord& record, Sequence trim_sequence);
 
-// Gives the lease to `holder` under a new epoch. An unproven record keeps its epoch of zero, so the
-// hosts keep its log.
+// Gives the lease to `holder` under a new epoch. An unverified record keeps its epoch of zero, so
+// the hosts keep its log.
 void grant_lease(proto::VolumeRecord& record, const proto::Copy& holder);
 // Lets `host` acquire the lease. No earlier generation of the metadata has reached `base_epoch`.
 void grant_root_lease(proto::VolumeRecord& record, const std::string& host,
@@ -47,7 +47,7 @@ void complete_root_work(proto::VolumeRecord& record,
 
 void remove_layers(proto::VolumeRecord& record,
                    const proto::UpdateLeaseRequest::RemoveLayers& transition);
-// Requires a proven record and is_without_hosts().
+// Requires a verified record and is_without_hosts().
 void start_revert(proto::VolumeRecord& record, std::uint64_t snapshot_id);
 // Discards the log, which no reference needs. `base_epoch` is as above.
 void hide_volume(proto::VolumeRecord& record, std::uint64_t base_epoch);

@@ -13,16 +13,16 @@ using namespace std::chrono_literals;
 // Multiples of the paid rate. Random arrivals at the paid rate stay below the first. The second is
 // the least that a window leaves a volume, with a margin to repay a backlog.
 constexpr double kExcessRateFactor = 1.2;
-constexpr double kFloorRateFactor = 1.05;
+constexpr double kReservationRateFactor = 1.05;
 // A burst is not excess until it exceeds both.
 constexpr Duration kBurstDuration = 100ms;
 constexpr std::uint64_t kBurstBytes = 2 * kMiB;
 // Both outlast the interval at which the copies learn of the activity.
 constexpr Duration kExcessMemory = 500ms;
 constexpr Duration kActivityMemory = 1s;
-// How far the floor's clock may trail and lead the present.
-constexpr Duration kMaxFloorCredit = 4ms;
-constexpr Duration kMaxFloorDebt = 5ms;
+// How far the reservation's clock may trail and lead the present.
+constexpr Duration kMaxReservationCredit = 4ms;
+constexpr Duration kMaxReservationDebt = 5ms;
 
 }  // namespace
 
@@ -79,7 +79,7 @@ std::optional<TimePoint> FairShare::find_delay(std::uint64_t size_bytes, bool is
                                                std::uint64_t in_flight_bytes, TimePoint now) {
   const std::uint64_t window_bytes = get_window_bytes(is_write, now);
   if (window_bytes == 0 || in_flight_bytes == 0 || in_flight_bytes + size_bytes <= window_bytes ||
-      !floor_clock_.is_in_debt(now)) {
+      !reservation_clock_.is_in_debt(now)) {
     return std::nullopt;
   }
   delay_time_ = now;
@@ -89,13 +89,13 @@ std::optional<TimePoint> FairShare::find_delay(std::uint64_t size_bytes, bool is
   if (now - *start_time > kBurstDuration) {
     record_backlog(now);
   }
-  return floor_clock_.get_time();
+  return reservation_clock_.get_time();
 }
 
 void FairShare::record_admission(std::uint64_t size_bytes, TimePoint now) {
-  floor_clock_.limit_debt(now + kMaxFloorDebt);
-  floor_clock_.charge_cost(compute_paid_interval(size_bytes, kFloorRateFactor),
-                           now - kMaxFloorCredit);
+  reservation_clock_.limit_debt(now + kMaxReservationDebt);
+  reservation_clock_.charge_cost(compute_paid_interval(size_bytes, kReservationRateFactor),
+                                 now - kMaxReservationCredit);
 }
 
 }  // namespace twinblk

@@ -47,7 +47,7 @@ class FairShare {
   std::uint64_t local_window_bytes_ = 0;
   std::uint64_t remote_window_bytes_ = 0;
   VirtualClock arrival_clock_;
-  VirtualClock floor_clock_;
+  VirtualClock reservation_clock_;
   std::array<std::optional<TimePoint>, 2> delay_start_times_;  // Of reads and of writes.
   TimePoint delay_time_ = TimePoint::min();
   TimePoint excess_end_time_ = TimePoint::min();

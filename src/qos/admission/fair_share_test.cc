@@ -73,17 +73,17 @@ TEST_F(FairShareTest, FullWindowStillAdmitsPaidRateAndStaysInExcess) {
   EXPECT_LE(admitted_count, 11 * kPaidIops);
 }
 
-TEST_F(FairShareTest, ReadsFollowOnlyLocalWindowAndShareTheFloorWithWrites) {
+TEST_F(FairShareTest, ReadsFollowOnlyLocalWindowAndShareTheReservationWithWrites) {
   exceed_paid_rate(/*is_write=*/false);
   EXPECT_EQ(share.get_activity(false, now), proto::ACTIVITY_IDLE);
   share.set_window(false, kWindowBytes);
   share.record_admission(kMiB, now);
   EXPECT_FALSE(share.find_delay(kBlockSize, false, kMiB, now));
   share.set_window(true, kWindowBytes);
-  const TimePoint floor_time = share.find_delay(kBlockSize, false, kMiB, now).value();
-  EXPECT_EQ(share.find_delay(kBlockSize, true, kMiB, now), floor_time);
-  EXPECT_LE(floor_time - now, 64ms);
-  EXPECT_FALSE(share.find_delay(kBlockSize, false, kMiB, floor_time));
+  const TimePoint reservation_time = share.find_delay(kBlockSize, false, kMiB, now).value();
+  EXPECT_EQ(share.find_delay(kBlockSize, true, kMiB, now), reservation_time);
+  EXPECT_LE(reservation_time - now, 64ms);
+  EXPECT_FALSE(share.find_delay(kBlockSize, false, kMiB, reservation_time));
 }
 
 }  // namespace

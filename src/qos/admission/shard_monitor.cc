@@ -58,7 +58,7 @@ bool ShardMonitor::detect_starvation(Member& member, TimePoint now) const {
   // By Little's law. A longer latency has another cause, such as the backend or a recovery.
   const double max_request_count =
       iops * tuning.max_latency_factor * qos::to_seconds(mean_queue_delay_);
-  return iops * qos::kOversubscribedFloorDivisor < member.reserved_iops &&
+  return iops * qos::kOversubscribedReservationDivisor < member.reserved_iops &&
          member.mean_request_count >= tuning.min_request_count &&
          member.mean_request_count <= max_request_count;
 }

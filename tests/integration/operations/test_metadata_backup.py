@@ -91,7 +91,7 @@ def test_second_node_in_a_state_directory_has_its_own_journal(cluster: LocalClus
             process.kill()
 
 
-def test_restore_keeps_volumes_if_an_unproven_restore_preceded_the_first_one(
+def test_restore_keeps_volumes_if_an_unverified_restore_preceded_the_first_one(
     unstarted_cluster: LocalCluster
 ) -> None:
     cluster = unstarted_cluster

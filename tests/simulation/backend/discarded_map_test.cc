@@ -5,8 +5,8 @@
 namespace twinblk {
 namespace {
 
-// storage0 and storage4 get the latest writes, and the other keepers then follow a rolled-back
-// etcd.
+// storage0 and storage4 get the latest writes, and the other replica nodes then follow a
+// rolled-back etcd.
 class DiscardedMapRestoreTest : public RestoreTest {
  protected:
   void write_on_discarded_branch(Duration write_duration = 20s, Duration trim_duration = 15s) {

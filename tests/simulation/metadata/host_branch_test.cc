@@ -11,14 +11,14 @@ class HostBranchRestoreTest : public RestoreTest {
  protected:
   // volume1 is detached in the copy of etcd. The hosts are paused afterwards.
   void roll_back_after(absl::FunctionRef<void()> run_commands, int restart_count = 1) {
-    stop_keepers();
+    stop_replica_nodes();
     add_revisions(50);
     restart_managers(restart_count);
     run_commands();
     roll_back_etcd();
   }
 
-  void stop_keepers() {
+  void stop_replica_nodes() {
     ASSERT_OK(change_attachment(1, ""));
     get_volumes()[0]->set_enabled(false);
     get_volumes()[1]->set_enabled(false);
@@ -66,7 +66,7 @@ class HostBranchRestoreTest : public RestoreTest {
     roll_back_after([this] { ASSERT_OK(change_paid_iops(0, 1234)); }, restart_count);
     EXPECT_TRUE(change_paid_iops(0, 4321).is_ok());
     add_revisions(later_revision_count);
-    simulator.run_for(2s);  // The keepers fetch them.
+    simulator.run_for(2s);  // The replica nodes fetch them.
     resume_and_restore();
     return show_volume("volume0")->state() != "refused" &&
            show_volume("volume0")->paid_iops() != 4321;
@@ -105,7 +105,7 @@ TEST_F(HostBranchRestoreTest, UpdateIsNotUndoneByABranchWithMoreTermsThanAJourna
 }
 
 TEST_F(HostBranchRestoreTest, UpdatesOfDifferentVolumesOnBothBranchesRemain) {
-  stop_keepers();
+  stop_replica_nodes();
   ASSERT_OK(change_paid_iops(0, 1234));
   add_revisions(50);
   restart_managers(1);
@@ -125,7 +125,7 @@ TEST_F(HostBranchRestoreTest, AttachmentRemainsIfTheOtherBranchHasNoCommand) {
 
 TEST_F(HostBranchRestoreTest, VolumeThatHostsAttachedOnTwoBranchesAfterTheReplicasIsRefused) {
   ASSERT_OK(change_attachment(0, ""));
-  stop_keepers();
+  stop_replica_nodes();
   for (const auto& names : {std::pair("host0", "host1"), std::pair("host2", "host3")}) {
     set_hosts_paused(true);
     replace_etcd(etcd_snapshot, {NodeType::kManager});
@@ -143,7 +143,7 @@ TEST_F(HostBranchRestoreTest, VolumeThatHostsAttachedOnTwoBranchesAfterTheReplic
 }
 
 TEST_F(HostBranchRestoreTest, AttachmentThatOnlyHostsKnowOutlastsARollback) {
-  stop_keepers();
+  stop_replica_nodes();
   attach_without_replicas(1, "host2");
   get_volumes()[1]->set_enabled(true);
   roll_back_etcd();
@@ -153,7 +153,7 @@ TEST_F(HostBranchRestoreTest, AttachmentThatOnlyHostsKnowOutlastsARollback) {
 }
 
 TEST_F(HostBranchRestoreTest, AttachmentThatOnlyHostsKnowDoesNotUndoALaterDetach) {
-  stop_keepers();
+  stop_replica_nodes();
   attach_without_replicas(1, "host2");
   roll_back_etcd();
   ASSERT_OK(change_attachment(1, ""));
@@ -162,7 +162,7 @@ TEST_F(HostBranchRestoreTest, AttachmentThatOnlyHostsKnowDoesNotUndoALaterDetach
 }
 
 TEST_F(HostBranchRestoreTest, AttachmentThatOnlyHostsKnowDoesNotUndoALaterAbort) {
-  stop_keepers();
+  stop_replica_nodes();
   attach_without_replicas(1, "host2");
   roll_back_etcd();
   admin::v1::AbortMigrationRequest request;
@@ -202,9 +202,9 @@ class FencedHostRestoreTest : public HostBranchRestoreTest {
   SimulatedNode& spare_ = find_spare_host();
 };
 
-// After the rollback, only the keeper that was down during the fence runs.
+// After the rollback, only the replica node that was down during the fence runs.
 TEST_F(FencedHostRestoreTest, FencedHostAcknowledgesNoWriteWhileNoWitnessRuns) {
-  stop_keepers();
+  stop_replica_nodes();
   for (const char* name : {"storage0", "storage2", "storage3"}) {
     cluster.start_node(cluster.get_node(name));
   }
@@ -220,7 +220,7 @@ TEST_F(FencedHostRestoreTest, FencedHostAcknowledgesNoWriteWhileNoWitnessRuns) {
 class LateWitnessTest : public FencedHostRestoreTest, public testing::WithParamInterface<int> {};
 
 // The parameter shifts etcd's return against the polls of storage0, the only running witness.
-TEST_P(LateWitnessTest, FencedHostAcknowledgesNoWriteBeforeAKeeperPolls) {
+TEST_P(LateWitnessTest, FencedHostAcknowledgesNoWriteBeforeAReplicaNodePolls) {
   get_volumes()[0]->set_enabled(false);
   get_volumes()[1]->set_enabled(false);
   simulator.run_for(30s);

@@ -39,11 +39,11 @@ class BranchScenario : RestoreScenario {
     std::ranges::generate(absent_names, [this] { return choose_storage_node().name; });
     RETURN_IF_ERROR(restore_without(absent_names));
     // The first attempt may have to wait until the returning devices are merged.
-    for (int count = 0; count < 2 && is_generation_unproven(); ++count) {
+    for (int count = 0; count < 2 && is_generation_unverified(); ++count) {
       RETURN_IF_ERROR(restore_without({}));
       simulator.run_for(20s);
     }
-    if (is_generation_unproven()) {
+    if (is_generation_unverified()) {
       return Status(ErrorCode::kRefused, show_volume("volume0")->problem());
     }
     // Before the managers have the storage nodes' inventories.
@@ -76,9 +76,9 @@ class BranchScenario : RestoreScenario {
     return get_status(restore_backup(absent_names));
   }
 
-  bool is_generation_unproven() {
+  bool is_generation_unverified() {
     const KeyValue generation = cluster.get_metadata_server().read_key(kGenerationKey);
-    return parse_record<proto::GenerationRecord>(generation)->is_unproven();
+    return parse_record<proto::GenerationRecord>(generation)->is_unverified();
   }
 
   // Only the nodes that have not run on another branch run on this one, with a few exceptions.

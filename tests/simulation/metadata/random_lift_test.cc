@@ -275,7 +275,7 @@ class LiftScenario : ModelCluster {
     RETURN_IF_ERROR(hide_evidence());
     RETURN_IF_ERROR(restore_metadata());
     // Without a refusal, return_evidence() would roll the current replicas back.
-    if (!parse_record<proto::GenerationRecord>(server_.read_key(kGenerationKey))->is_unproven()) {
+    if (!parse_record<proto::GenerationRecord>(server_.read_key(kGenerationKey))->is_unverified()) {
       return verify_objects();
     }
     const std::map<std::uint64_t, ModelObject> former_volumes = volumes;
@@ -314,8 +314,8 @@ class LiftScenario : ModelCluster {
                    [this] { restart_nodes(NodeType::kStorage, /*exchanges_journals=*/true); });
       journal_sets.push_back(std::exchange(absent_journals_, {}));
       RETURN_IF_ERROR(restore_metadata());
-      // The keepers have fetched new replicas from a manager, and the old ones would roll those
-      // back.
+      // The replica nodes have fetched new replicas from a manager, and the old ones would roll
+      // those back.
       if (parse_record<proto::GenerationRecord>(server_.read_key(kGenerationKey))->refusals_size() <
           std::ssize(journal_sets)) {
         journal_sets.pop_back();

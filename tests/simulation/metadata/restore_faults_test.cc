@@ -158,7 +158,7 @@ TEST_F(RestoreFaultTest, CommandsThatWereConfirmedDirectlyBeforeTheLossSurvive) 
   EXPECT_EQ(call_manager(&Manager::list_images, api::ListImagesRequest())->images_size(), 1);
 }
 
-TEST_F(RestoreFaultTest, CommandWaitsForKeepersThatAnswerButLag) {
+TEST_F(RestoreFaultTest, CommandWaitsForReplicaNodesThatAnswerButLag) {
   close_manager_ports(true);
   VolumeWorkload volume(cluster, "created", {});
   auto creation = volume.create_volume(kProgressTimeout);
@@ -203,7 +203,7 @@ TEST_F(RestoreFaultTest, UpdateIsConfirmedWithoutTheReplicasOnceItsHostHasJourna
   EXPECT_EQ(show_volume("volume0")->paid_iops(), 4321);
 }
 
-TEST_F(RestoreFaultTest, RackWithMostKeepersNeitherStopsCommandsNorProvesARestore) {
+TEST_F(RestoreFaultTest, RackWithMostReplicaNodesNeitherStopsCommandsNorProvesARestore) {
   cluster.add_node(NodeType::kStorage, "rack0");
   simulator.run_for(10s);
   for (const char* name : {"storage0", "storage3", "storage4"}) {
@@ -237,7 +237,7 @@ TEST_F(RestoreFaultTest, RegistrationFromAJournalReplacesTheMarkOfTheFormerDevic
   EXPECT_EQ(mark.high_water_mark(), expected.high_water_mark());
 }
 
-TEST_F(RestoreFaultTest, DuplicatesWithEmptyStateDoNotReplaceTheReportsOfTheKeepers) {
+TEST_F(RestoreFaultTest, DuplicatesWithEmptyStateDoNotReplaceTheReportsOfTheReplicaNodes) {
   simulator.run_for(2s);
   crash_nodes(NodeType::kStorage);
   replace_etcd(make_empty_etcd(), {});
@@ -614,7 +614,7 @@ TEST_F(RestoreFaultTest, RestoreAfterRebootsKeepsTheSocketPaths) {
   }
 }
 
-TEST_F(RestoreFaultTest, KeepersOnTwoBranchesWithoutCommandsProveARestore) {
+TEST_F(RestoreFaultTest, ReplicaNodesOnTwoBranchesWithoutCommandsProveARestore) {
   crash_nodes(NodeType::kHost);
   simulator.run_for(12s);
   take_backups();

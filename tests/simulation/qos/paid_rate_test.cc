@@ -92,9 +92,9 @@ class PaidRateTest : public testing::Test {
 
   double measure_mixed_guests_at_half_capacity(Duration duration = 8s) {
     start_guests({30, 50, 50, 70}, 64 * kMiB);
-    set_floor_fraction(0.42);
+    set_reservation_fraction(0.42);
     simulator_.run_for(2s);
-    set_floor_fraction(0.84);
+    set_reservation_fraction(0.84);
     const double worst_window = measure_worst_window(duration);
     expect_saturation();
     return worst_window;
@@ -123,7 +123,7 @@ class PaidRateTest : public testing::Test {
       const std::string name = fmt::format("volume{}", index);
       records_[name].write_percent = write_percents[index];
       // With 3+3, a write takes half an operation, and twice as much again to collect it.
-      floor_iops_ += kPaidIops * (100 + write_percents[index] / 2) / 100;
+      reservation_iops_ += kPaidIops * (100 + write_percents[index] / 2) / 100;
       attach_new_volume(name, fmt::format("host{}", index));
     }
     for (auto& entry : records_) {
@@ -156,10 +156,10 @@ class PaidRateTest : public testing::Test {
   }
 
   // Sets the devices' speed so that the paid rates take `fraction` of it.
-  void set_floor_fraction(double fraction) {
+  void set_reservation_fraction(double fraction) {
     for (SimulatedNode* node : cluster_->list_nodes(NodeType::kStorage)) {
       node->devices.front()->get_options().service_time =
-          qos::to_duration(fraction * kStorageCount / static_cast<double>(floor_iops_));
+          qos::to_duration(fraction * kStorageCount / static_cast<double>(reservation_iops_));
     }
   }
 
@@ -199,7 +199,7 @@ class PaidRateTest : public testing::Test {
   Simulator simulator_;
   SimulationLogScope log_scope_{simulator_};
   std::map<std::string, GuestRecord> records_;
-  std::uint64_t floor_iops_ = 0;  // In device operations.
+  std::uint64_t reservation_iops_ = 0;  // In device operations.
   std::optional<SimulatedCluster> cluster_;
 };
 
@@ -219,7 +219,7 @@ TEST_F(LongPaidRateTest, MixedGuestsKeepPaidRateWhileCapacityHalves) {
 
 TEST_F(PaidRateTest, WritersKeepPaidRateWhileStorageNodeDies) {
   start_guests({100, 100, 100}, kLargeCacheBytes);
-  set_floor_fraction(0.4);
+  set_reservation_fraction(0.4);
   simulator_.run_for(8s);
   EXPECT_THAT(list_throttle_reasons(), testing::Contains("dirty_budget"));
   expect_saturation();
@@ -229,7 +229,7 @@ TEST_F(PaidRateTest, WritersKeepPaidRateWhileStorageNodeDies) {
 
 TEST_F(PaidRateTest, BudgetBelowOneSecondCoversTheLossOfAStorageNode) {
   start_guests({100, 100, 100}, 16 * kMiB);
-  set_floor_fraction(0.4);
+  set_reservation_fraction(0.4);
   simulator_.run_for(2s);
   cluster_->set_paused(cluster_->get_node("storage0"), true);
   expect_at_least("worst_window", measure_worst_window(2s), kWindowTarget,
@@ -256,7 +256,7 @@ TEST(SmallBudgetTest, WritesBelowHalfOfTheBudgetAreNotDelayed) {
 
 TEST_F(PaidRateTest, WritersKeepPaidRateOnDevicesWithSlowSyncs) {
   start_guests({100, 100, 100}, kLargeCacheBytes);
-  set_floor_fraction(0.6);
+  set_reservation_fraction(0.6);
   set_sync_latency(50ms);
   simulator_.run_for(8s);
   expect_at_least("worst_window", measure_worst_window(8s), kWindowTarget);
@@ -269,7 +269,7 @@ TEST_F(PaidRateTest, BudgetTooSmallForSyncLatencyIsReported) {
   ASSERT_LT(measure_worst_window(2s), kWindowTarget);
   EXPECT_THAT(list_throttle_reasons(), testing::Contains("backend_latency"));
   set_sync_latency(0s);
-  set_floor_fraction(0.4);
+  set_reservation_fraction(0.4);
   simulator_.run_for(5s);
   EXPECT_THAT(list_throttle_reasons(), testing::Not(testing::Contains("backend_latency")));
 }

@@ -99,7 +99,7 @@ OverloadScenario::OverloadScenario(std::uint64_t seed, const OverloadOptions& op
     peak_iops_ = std::max(peak_iops_, compute_goodput(large_volumes_, run_for(1s)));
   }
   set_overloaded(false);
-  const double large_iops = options.floor_fraction * peak_iops_ /
+  const double large_iops = options.reservation_fraction * peak_iops_ /
                             (static_cast<double>(options.large_count) +
                              kSmallToLargeRate * static_cast<double>(options.small_count));
   for (LoadedVolume* volume : large_volumes_) {
@@ -160,13 +160,13 @@ SeedResult run_random_overload(std::uint64_t seed) {
       .large_load = {.request_bytes = choose_value(Counts{4, 4, 16, 64}) * kKiB,
                      .write_fraction = choose_value(std::initializer_list<double>{0.3, 0.7, 1}),
                      .queue_depth = choose_value(Counts{32, 256})},
-      .floor_fraction = choose_value(std::initializer_list<double>{0.3, 0.5, 0.7})};
+      .reservation_fraction = choose_value(std::initializer_list<double>{0.3, 0.5, 0.7})};
   const std::string description = fmt::format(
       "bottleneck={} large_count={} small_count={} request_bytes={} write_fraction={} "
-      "queue_depth={} floor_fraction={}",
+      "queue_depth={} reservation_fraction={}",
       to_integer(options.bottleneck), options.large_count, options.small_count,
       options.large_load.request_bytes, options.large_load.write_fraction,
-      options.large_load.queue_depth, options.floor_fraction);
+      options.large_load.queue_depth, options.reservation_fraction);
   OverloadScenario scenario(seed, options);
   spdlog::info("seed={} {}", seed, description);
   const Status status = run_overload_phases(scenario, random);

@@ -15,7 +15,7 @@ struct OverloadOptions {
   std::size_t large_count = 4;
   std::size_t small_count = 4;
   GuestLoad large_load{.queue_depth = 256};
-  double floor_fraction = 0.7;  // The sum of the paid rates, divided by the peak.
+  double reservation_fraction = 0.7;  // The sum of the paid rates, divided by the peak.
 };
 
 // Large volumes that can overload one resource, and small ones that offer their paid rates. All are

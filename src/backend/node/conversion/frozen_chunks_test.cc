@@ -338,12 +338,12 @@ TEST_F(FrozenChunksTest, ReplicaThatDiffersFromAllOthersDoesNotServeAlone) {
   EXPECT_EQ(read_blocks({0, 1}), "b");
 }
 
-TEST_F(FrozenChunksTest, UnprovenGroupNeedsEveryCompleteReplica) {
+TEST_F(FrozenChunksTest, UnverifiedGroupNeedsEveryCompleteReplica) {
   write_block(0, 1, "aaa");
   write_checkpoints();
   write_block(0, 2, "..b");
   group.mutable_replicas(2)->set_state(Replica::EVICTED);
-  group.set_is_unproven(true);
+  group.set_is_unverified(true);
   freeze_servers();
   EXPECT_EQ(read_blocks({0, 1}), "b");
   servers[2].stop_serving();

@@ -44,7 +44,7 @@ void DriveRepair::update_members() {
       continue;
     }
     Result<UnitGroup> group = load_unit_group(groups, group_id);
-    const UnitHolder* member = group.is_ok() ? group->find_member(drive_id) : nullptr;
+    const UnitLocation* member = group.is_ok() ? group->find_member(drive_id) : nullptr;
     if (member != nullptr && member->state != proto::GroupMember::OUTGOING) {
       members_[group_id] = std::make_shared<MemberRepair>(context_, *std::move(group));
     }

@@ -35,7 +35,7 @@ MemberRepair::MemberRepair(DriveRepairContext& context, UnitGroup group)
       known_differences_(group_.members.size()) {}
 
 bool MemberRepair::needs_fenced_listing() const {
-  return std::ranges::any_of(group_.members, [this](const UnitHolder& member) {
+  return std::ranges::any_of(group_.members, [this](const UnitLocation& member) {
     return member.unit_index == own_index_ && member.state != proto::GroupMember::IN_SYNC;
   });
 }

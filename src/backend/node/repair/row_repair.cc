@@ -12,7 +12,7 @@ Future<Result<std::vector<SourceUnit>>> fetch_row(ServerContext& context,
                                                   const RebuildRequest& request,
                                                   std::uint32_t row) {
   std::vector<Future<Result<Message<proto::ReadUnitResponse>>>> calls;
-  for (const UnitHolder& source : request.sources) {
+  for (const UnitLocation& source : request.sources) {
     auto read = make_unit_request<proto::ReadUnitRequest>(request.unit.stripe_id, source);
     read.add_first_pages(row);
     read.add_page_counts(1);

@@ -21,7 +21,7 @@ struct FetchedUnit {
 };
 
 Future<Result<FetchedUnit>> fetch_unit(ServerContext& context, UnitDescriptor unit,
-                                       UnitHolder source) {
+                                       UnitLocation source) {
   auto request = make_unit_request<proto::VerifyUnitRequest>(unit.stripe_id, source);
   request.set_returns_pages(true);
   auto call = limit_duration(
@@ -63,16 +63,16 @@ Future<> record_fetch(Future<Result<FetchedUnit>> fetch, UnitMask unit, FetchPro
 // Returns `count` units with distinct indexes. It asks another source after each error, and after
 // each kHedgeDelay without an answer.
 Future<Result<std::vector<FetchedUnit>>> fetch_units(ServerContext& context, UnitDescriptor unit,
-                                                     std::vector<UnitHolder> sources,
+                                                     std::vector<UnitLocation> sources,
                                                      std::size_t count) {
   FetchProgress progress;
   progress.error = make_error(ErrorCode::kNotFound, "it has fewer than source_count={}", count);
-  const std::vector<UnitHolder> all_sources = sources;
+  const std::vector<UnitLocation> all_sources = sources;
   TaskSet fetches;
   for (std::size_t hedge_count = 0; progress.units.size() < count;) {
     const auto requested_count = static_cast<std::size_t>(std::popcount(progress.requested_units));
-    const auto source = std::ranges::find_if(sources, [&](const UnitHolder& holder) {
-      return (progress.requested_units >> holder.unit_index & 1) == 0;
+    const auto source = std::ranges::find_if(sources, [&](const UnitLocation& location) {
+      return (progress.requested_units >> location.unit_index & 1) == 0;
     });
     if (requested_count < count + hedge_count && source != sources.end()) {
       fetches.add_task(
@@ -88,11 +88,11 @@ Future<Result<std::vector<FetchedUnit>>> fetch_units(ServerContext& context, Uni
         ++hedge_count;
         // Retries must end, so that the caller can try its other sources. Those of a pending index
         // would take turns forever.
-        for (const UnitHolder& holder : all_sources) {
-          if ((progress.requested_units >> holder.unit_index & 1) == 0 &&
+        for (const UnitLocation& location : all_sources) {
+          if ((progress.requested_units >> location.unit_index & 1) == 0 &&
               std::cmp_less(hedge_count, kSourceTimeout / kHedgeDelay) &&
-              std::ranges::count(sources, holder.drive_id, &UnitHolder::drive_id) == 0) {
-            sources.push_back(holder);
+              std::ranges::count(sources, location.drive_id, &UnitLocation::drive_id) == 0) {
+            sources.push_back(location);
           }
         }
       }
@@ -115,22 +115,22 @@ Future<Result<BlockData>> obtain_unit(ServerContext& context, DriveStore& drive,
     charge_reads(request.sources.size());
     co_return co_await decode_unit_by_rows(context, request);
   }
-  const auto is_trusted = [&context](const UnitHolder& source) {
+  const auto is_trusted = [&context](const UnitLocation& source) {
     const proto::Drive* record = context.groups.find_drive(source.drive_id);
     return record != nullptr && !record->is_suspended();
   };
   // The sources of a copy, and those for decoding.
-  std::array<std::vector<UnitHolder>, 2> source_lists;
-  for (const UnitHolder& source : request.sources) {
+  std::array<std::vector<UnitLocation>, 2> source_lists;
+  for (const UnitLocation& source : request.sources) {
     source_lists[source.unit_index == request.unit.unit_index ? 0 : 1].push_back(source);
   }
   if (std::ranges::none_of(source_lists[0], is_trusted)) {
     std::ranges::reverse(source_lists);
   }
   Result<std::vector<FetchedUnit>> units = Status(ErrorCode::kNotFound, "it has no source");
-  for (std::vector<UnitHolder>& sources : source_lists) {
+  for (std::vector<UnitLocation>& sources : source_lists) {
     if (!units.is_ok() && !sources.empty()) {
-      std::vector<UnitHolder> untrusted;
+      std::vector<UnitLocation> untrusted;
       std::ranges::remove_copy_if(sources, std::back_inserter(untrusted), is_trusted);
       std::erase_if(sources, std::not_fn(is_trusted));
       sources.insert(sources.end(), untrusted.begin(), untrusted.end());

@@ -10,7 +10,7 @@ namespace twinblk::stripe {
 struct RebuildRequest {
   UnitDescriptor unit;
   ErasureCode code;
-  std::vector<UnitHolder> sources;  // In order of preference.
+  std::vector<UnitLocation> sources;  // In order of preference.
   // An outgoing member erases its unit afterwards, so the new one is read back (B11).
   bool verifies_result = false;
   // The drive's unit is damaged, and so are some of the sources.

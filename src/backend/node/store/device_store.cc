@@ -116,7 +116,7 @@ std::uint64_t DeviceStore::get_available_bytes() const {
 void DeviceStore::fill_status(proto::DriveStatus& status) {
   const qos::PriceController& price = scheduler_.update_price();
   status.set_is_saturated(price.get_congestion().price > 0);
-  status.set_floor_divisor(static_cast<float>(price.get_reported_divisor()));
+  status.set_reservation_divisor(static_cast<float>(price.get_reported_divisor()));
   status.set_capacity_iops(static_cast<std::uint64_t>(scheduler_.get_net_capacity_iops()));
   status.set_completed_io_count(scheduler_.get_completed_cost());
   status.set_id(to_integer(get_drive_id()));

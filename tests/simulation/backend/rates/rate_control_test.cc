@@ -44,15 +44,16 @@ std::vector<TenantOptions> make_fleet(Workload workload) {
 }
 
 // Each of a writer's ten rounds a second also takes a log write and a sync on every drive.
-double sum_device_iops(const std::vector<TenantOptions>& tenants, const DeviceRates& floors) {
+double sum_device_iops(const std::vector<TenantOptions>& tenants, const DeviceRates& reservations) {
   const auto writer_count = std::ranges::count_if(tenants, &TenantOptions::is_writing);
-  return floors.get_total() + static_cast<double>(writer_count) * 10 * 2 * TenantLoad::kNodeCount;
+  return reservations.get_total() +
+         static_cast<double>(writer_count) * 10 * 2 * TenantLoad::kNodeCount;
 }
 
 class FleetTest : public ::testing::TestWithParam<Workload> {
  protected:
-  void start_load(double floor_fraction) {
-    capacity_iops_ = load_.sum_floors().get_total() / floor_fraction;
+  void start_load(double reservation_fraction) {
+    capacity_iops_ = load_.sum_reservations().get_total() / reservation_fraction;
     load_.set_total_iops(capacity_iops_);
     load_.measure_for(700ms);
   }
@@ -76,7 +77,7 @@ class FleetTest : public ::testing::TestWithParam<Workload> {
   double capacity_iops_ = 0;
 };
 
-TEST_P(FleetTest, SaturatedBackendServesEveryFloor) {
+TEST_P(FleetTest, SaturatedBackendServesEveryReservation) {
   start_load(0.7);
   load_.measure_for(2s);
   verify_worst_window(kSteadyWindowTarget);
@@ -84,7 +85,7 @@ TEST_P(FleetTest, SaturatedBackendServesEveryFloor) {
   verify_no_eviction();
 }
 
-TEST_P(FleetTest, FloorsHoldWhileCapacityHalves) {
+TEST_P(FleetTest, ReservationsHoldWhileCapacityHalves) {
   start_load(0.42);
   load_.set_total_iops(capacity_iops_ / 2);
   load_.measure_for(2s);
@@ -93,7 +94,7 @@ TEST_P(FleetTest, FloorsHoldWhileCapacityHalves) {
   verify_no_eviction();
 }
 
-TEST_P(FleetTest, FloorsHoldWhileOneNodeHasHalfItsSpeed) {
+TEST_P(FleetTest, ReservationsHoldWhileOneNodeHasHalfItsSpeed) {
   start_load(0.42);
   load_.set_node_iops(0, capacity_iops_ / TenantLoad::kNodeCount / 2);
   const DeviceCounters& counters = load_.get_device(0).get_counters();
@@ -118,12 +119,13 @@ TEST_P(FleetTest, FloorsHoldWhileOneNodeHasHalfItsSpeed) {
 }
 
 TEST_P(FleetTest, OversubscribedVolumesDegradeInProportion) {
-  constexpr double kFloorFraction = 1.4;
-  const DeviceRates floors = load_.sum_floors();
-  start_load(kFloorFraction * floors.get_total() / sum_device_iops(tenants_, floors));
+  constexpr double kReservationFraction = 1.4;
+  const DeviceRates reservations = load_.sum_reservations();
+  start_load(kReservationFraction * reservations.get_total() /
+             sum_device_iops(tenants_, reservations));
   load_.measure_for(700ms);
   load_.measure_for(2s);
-  verify_worst_window(kDisturbedWindowTarget / kFloorFraction,
+  verify_worst_window(kDisturbedWindowTarget / kReservationFraction,
                       ExpectedFailure{.regression_limit = 0.55, .is_deterministic = false});
   verify_utilization();
   // Readers at depth 1 may do better, by avoiding the shards that limit the writers.
@@ -184,7 +186,7 @@ TEST(OversubscribedRebuildTest, CatchUpBetweenEquallySlowDevicesSuspendsNoNode) 
   EXPECT_TRUE(load.get_suspended_nodes().empty());
 }
 
-TEST_P(FleetTest, RebuildProgressesAndFloorsHold) {
+TEST_P(FleetTest, RebuildProgressesAndReservationsHold) {
   start_load(0.6);
   StripeCluster& cluster = load_.get_cluster();
   cluster.stop_server(cluster.get_servers()[0]);
@@ -203,8 +205,8 @@ TEST_P(FleetTest, RebuildProgressesAndFloorsHold) {
   EXPECT_TRUE(cluster.wait_until_healthy(20s));
 }
 
-TEST_P(FleetTest, FloorsHoldOnDisksWithQuota) {
-  const double iops = load_.sum_floors().get_larger() / 0.7;
+TEST_P(FleetTest, ReservationsHoldOnDisksWithQuota) {
+  const double iops = load_.sum_reservations().get_larger() / 0.7;
   load_.set_total_quota(iops);
   load_.measure_for(1s);
   load_.measure_for(3s);
@@ -212,8 +214,8 @@ TEST_P(FleetTest, FloorsHoldOnDisksWithQuota) {
   verify_utilization();
 }
 
-TEST_P(FleetTest, FloorsRecoverWhenQuotaHalves) {
-  const double iops = load_.sum_floors().get_larger() / 0.42;
+TEST_P(FleetTest, ReservationsRecoverWhenQuotaHalves) {
+  const double iops = load_.sum_reservations().get_larger() / 0.42;
   load_.set_total_quota(iops);
   load_.measure_for(1s);
   load_.set_total_quota(iops / 2);
@@ -222,10 +224,10 @@ TEST_P(FleetTest, FloorsRecoverWhenQuotaHalves) {
   verify_utilization();
 }
 
-TEST_P(FleetTest, FloorsHoldWhenStorageLinksSaturateBeforeDevices) {
+TEST_P(FleetTest, ReservationsHoldWhenStorageLinksSaturateBeforeDevices) {
   for (const TestServer& node : load_.get_cluster().get_servers()) {
     load_.set_link_iops(node.record.name(),
-                        load_.sum_floors().get_link_total() / 0.5 / TenantLoad::kNodeCount);
+                        load_.sum_reservations().get_link_total() / 0.5 / TenantLoad::kNodeCount);
   }
   load_.measure_for(1s);
   load_.measure_for(2s);
@@ -233,9 +235,9 @@ TEST_P(FleetTest, FloorsHoldWhenStorageLinksSaturateBeforeDevices) {
   verify_utilization(kLowUtilization);
 }
 
-TEST_P(FleetTest, FloorsHoldWhenHostLinkSaturatesBeforeDevices) {
-  load_.set_total_iops(load_.sum_floors().get_total() / 0.3);
-  load_.set_link_iops("host0", load_.sum_floors().get_link_total() / 0.7);
+TEST_P(FleetTest, ReservationsHoldWhenHostLinkSaturatesBeforeDevices) {
+  load_.set_total_iops(load_.sum_reservations().get_total() / 0.3);
+  load_.set_link_iops("host0", load_.sum_reservations().get_link_total() / 0.7);
   load_.measure_for(1s);
   load_.measure_for(2s);
   verify_worst_window(kSteadyWindowTarget, select_if_writing(kLowWindow));
@@ -279,19 +281,20 @@ INSTANTIATE_TEST_SUITE_P(RateControl, WeightTest,
 
 // With about one seed in 25, a writer's rounds slip behind those of the others.
 TEST(RateControlTest, OversubscribedWritersKeepTheirShareInEveryWindow) {
-  constexpr double kFloorFraction = 1.4;
+  constexpr double kReservationFraction = 1.4;
   TenantLoad load(make_fleet(Workload::kWrites), /*seed=*/70);
-  load.set_total_iops(sum_device_iops(make_fleet(Workload::kWrites), load.sum_floors()) /
-                      kFloorFraction);
+  load.set_total_iops(sum_device_iops(make_fleet(Workload::kWrites), load.sum_reservations()) /
+                      kReservationFraction);
   load.get_cluster().get_simulator().run_for(2s);
   load.measure_for(2s);
-  expect_at_least("worst_window", load.get_worst_window() * kFloorFraction, kDisturbedWindowTarget,
+  expect_at_least("worst_window", load.get_worst_window() * kReservationFraction,
+                  kDisturbedWindowTarget,
                   ExpectedFailure{.regression_limit = 0.8, .is_deterministic = false});
 }
 
-TEST(RateControlTest, FloorsHoldWhileAQuotaIsLearned) {
+TEST(RateControlTest, ReservationsHoldWhileAQuotaIsLearned) {
   TenantLoad load(make_fleet(Workload::kReads));
-  load.set_total_quota(load.sum_floors().get_larger() / 0.7);
+  load.set_total_quota(load.sum_reservations().get_larger() / 0.7);
   load.measure_for(1s);
   expect_at_least("worst_window", load.get_worst_window(), kDisturbedWindowTarget,
                   ExpectedFailure{.regression_limit = 0.25});
@@ -315,7 +318,7 @@ TEST(RateControlTest, QueueDepthGrowsForParallelDeviceWithHighLatency) {
   expect_at_least("utilization", load.get_iops(0) * 0.0052 / 256, kUtilizationTarget);
 }
 
-TEST(RateControlTest, UrgentDestageTakesMostOfFloorFromReads) {
+TEST(RateControlTest, UrgentDestageTakesMostOfReservationFromReads) {
   TenantLoad load(
       {{.paid_iops = 2000, .read_depth = 64, .is_writing = true, .is_destage_urgent = true},
        {.paid_iops = 2000, .read_depth = 64, .is_writing = true},
@@ -332,7 +335,7 @@ TEST(RateControlTest, UrgentDestageTakesMostOfFloorFromReads) {
   }
 }
 
-TEST(RateControlTest, FloorsHoldWhenFarHeavierVolumeStopsAndRateChanges) {
+TEST(RateControlTest, ReservationsHoldWhenFarHeavierVolumeStopsAndRateChanges) {
   TenantLoad load({{.paid_iops = 2000, .weight = 1, .read_depth = 256},
                    {.weight = 1'000'000'000, .read_depth = 256}});
   load.set_total_iops(15'000);

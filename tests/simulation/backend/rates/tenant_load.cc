@@ -173,7 +173,7 @@ void TenantLoad::set_link_iops(const std::string& node_name, double iops) {
 }
 
 // A tenant that reads and writes destages a tenth of its rate. The code is 3+3.
-DeviceRates TenantLoad::sum_floors() const {
+DeviceRates TenantLoad::sum_reservations() const {
   DeviceRates rates;
   for (const Tenant& tenant : tenants_) {
     const TenantOptions& options = tenant.get_options();

@@ -87,7 +87,7 @@ class TenantLoad {
   void set_total_quota(double iops);
   // Limits the traffic of a host or storage node to about this many 4 KiB blocks a second.
   void set_link_iops(const std::string& node_name, double iops);
-  DeviceRates sum_floors() const;
+  DeviceRates sum_reservations() const;
   // The nodes of the drives that were suspended during any measure_for().
   const std::set<std::string>& get_suspended_nodes() const { return suspended_nodes_; }
 

@@ -550,7 +550,7 @@ class Search {
     const int unmerged_mask =
         state.groups[replica.version].in_sync_mask & ~replica.merged_mask & ~(1 << transfer.target);
     if (transfer.is_authoritative || unmerged_mask == 0 ||
-        !has_rule(Rule::kMergeEveryUnprovenReplica)) {
+        !has_rule(Rule::kMergeEveryUnverifiedReplica)) {
       replica = {.slot = replica.slot, .version = replica.version};
     }
     add_state(state, {"replica {} merges replica {}", transfer.target, transfer.source});

@@ -26,7 +26,7 @@ enum class Rule : std::uint8_t {
   kSourceRefusesOlderVersions,
   kCatchUpCarriesFence,
   kMergeCancelsRivalFences,  // Instead of keeping the local one.
-  kMergeEveryUnprovenReplica,
+  kMergeEveryUnverifiedReplica,
   kKeepTwoReplicasInSync,
   kRequirePredecessor,
   kCheckAnchor,

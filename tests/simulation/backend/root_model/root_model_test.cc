@@ -60,7 +60,7 @@ std::vector<Scenario> list_scenarios() {
         {Rule::kCatchUpCarriesFence, kLostCommit}}},
       {"TwoOldDisksAtOnce",
        {.faults = {roll_back_replicas(3), roll_back_replicas(4)}},
-       {{Rule::kMergeEveryUnprovenReplica, kLostCommit}}},
+       {{Rule::kMergeEveryUnverifiedReplica, kLostCommit}}},
       {"ReissuedEpoch",
        {.epochs = {1, 2, 2}, .first_holder_commit_count = 0, .faults = old_disks_in_turn},
        {{Rule::kOneWriterForEachEpoch, kSharedEpoch},

@@ -474,7 +474,7 @@ TEST_P(RandomServerFaultsTest, ResultsMatchTheModelAndRedundancyReturns) {
   for (const char* name :
        {"drive.failed", "drive.torn_unit_deleted", "drive.write_refused_for_group_version",
         "repair.released_units_erased", "repair.unit_copied", "repair.unit_decoded",
-        "stripe.hedged_read_won", "stripe_placement.unlisted_holder_added",
+        "stripe.hedged_read_won", "stripe_placement.unlisted_drive_added",
         "stripe_root.slots_handed_over", "stripe_sweep.units_deleted",
         GetParam() ? "stripe_root.absent_source_skipped" : "drive.unit_damage_changed"}) {
     EXPECT_GT(get_probe_counter(name), 0U) << name;

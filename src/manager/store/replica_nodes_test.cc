@@ -1,23 +1,23 @@
-#include "manager/store/replica_keepers.h"
+#include "manager/store/replica_nodes.h"
 
 #include <gmock/gmock.h>
 
 namespace twinblk {
 namespace {
 
-TEST(KeeperQuorumTest, WriteQuorumsIntersectAndOutlastOneOfThreeRacks) {
+TEST(ReplicaNodeQuorumTest, WriteQuorumsIntersectAndOutlastOneOfThreeRacks) {
   for (const std::string racks :
        {"ab", "aab", "abab", "abbba", "abca", "abcabc", "aaabc", "bcaaaa", "abcdabcd"}) {
     std::vector<unsigned> write_masks;
     for (unsigned mask = 0; mask < 1U << racks.size(); ++mask) {
-      KeeperQuorum quorum;
+      ReplicaNodeQuorum quorum;
       std::set<char> failed_racks;
       for (std::size_t index = 0; index < racks.size(); ++index) {
-        quorum.add_keeper(std::to_string(index), racks.substr(index, 1));
+        quorum.add_replica_node(std::to_string(index), racks.substr(index, 1));
       }
       for (std::size_t index = 0; index < racks.size(); ++index) {
         if ((mask >> index & 1) != 0) {
-          quorum.count_keeper(std::to_string(index));
+          quorum.count_replica_node(std::to_string(index));
         } else {
           failed_racks.insert(racks[index]);
         }
@@ -35,7 +35,7 @@ TEST(KeeperQuorumTest, WriteQuorumsIntersectAndOutlastOneOfThreeRacks) {
   }
 }
 
-TEST(ReplicaKeepersTest, KeepersAreBoundedAndCoverTheSmallRacks) {
+TEST(ReplicaNodesTest, ReplicaNodesAreBoundedAndCoverTheSmallRacks) {
   std::vector<proto::NodeRecord> nodes(100);
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     nodes[index].set_name("storage" + std::to_string(index));
@@ -43,10 +43,10 @@ TEST(ReplicaKeepersTest, KeepersAreBoundedAndCoverTheSmallRacks) {
     nodes[index].set_rack(index < 97 ? "large" : nodes[index].name());
   }
   nodes[97].set_is_removed(true);
-  const std::set<std::string> keepers = select_replica_keepers(nodes);
-  EXPECT_EQ(keepers.size(), kMaxReplicaKeeperCount);
-  EXPECT_THAT(keepers, testing::IsSupersetOf({"storage98", "storage99"}));
-  EXPECT_FALSE(keepers.contains("storage97"));
+  const std::set<std::string> replica_nodes = select_replica_nodes(nodes);
+  EXPECT_EQ(replica_nodes.size(), kMaxReplicaNodeCount);
+  EXPECT_THAT(replica_nodes, testing::IsSupersetOf({"storage98", "storage99"}));
+  EXPECT_FALSE(replica_nodes.contains("storage97"));
 }
 
 }  // namespace

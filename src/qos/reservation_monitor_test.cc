@@ -1,4 +1,4 @@
-#include "qos/floor_monitor.h"
+#include "qos/reservation_monitor.h"
 
 #include <gtest/gtest.h>
 
@@ -9,12 +9,12 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr FloorMonitor::Sample kLateSample{
+constexpr ReservationMonitor::Sample kLateSample{
     .latency = 4ms, .budget = 2ms, .unloaded_latency = 500us, .is_behind = true};
 
 // Returns the fraction of `duration` with a pressure.
-double measure_pressure_fraction(const FloorMonitor::Sample& sample, Duration duration = 1s) {
-  FloorMonitor monitor;
+double measure_pressure_fraction(const ReservationMonitor::Sample& sample, Duration duration = 1s) {
+  ReservationMonitor monitor;
   int pressure_count = 0;
   for (Duration time{}; time < duration; time += 4ms) {
     pressure_count += monitor.record_sample(sample, TimePoint(1h + time)) > 1 ? 1 : 0;
@@ -22,9 +22,9 @@ double measure_pressure_fraction(const FloorMonitor::Sample& sample, Duration du
   return pressure_count / to_seconds(duration) * to_seconds(4ms);
 }
 
-TEST(FloorMonitorTest, ReportsOnlyQueueingThatKeepsVolumeFromPromisedFloor) {
+TEST(ReservationMonitorTest, ReportsOnlyQueueingThatKeepsVolumeFromPromisedReservation) {
   EXPECT_GT(measure_pressure_fraction(kLateSample), 0.95);
-  FloorMonitor::Sample sample = kLateSample;
+  ReservationMonitor::Sample sample = kLateSample;
   sample.is_behind = false;
   EXPECT_EQ(measure_pressure_fraction(sample), 0);
   sample = kLateSample;
@@ -35,8 +35,8 @@ TEST(FloorMonitorTest, ReportsOnlyQueueingThatKeepsVolumeFromPromisedFloor) {
   EXPECT_EQ(measure_pressure_fraction(sample), 0);
 }
 
-TEST(FloorMonitorTest, BacksOffIfLatencyOutlastsSpareTraffic) {
-  FloorMonitor::Sample sample = kLateSample;
+TEST(ReservationMonitorTest, BacksOffIfLatencyOutlastsSpareTraffic) {
+  ReservationMonitor::Sample sample = kLateSample;
   sample.has_spare_share = false;
   EXPECT_LT(measure_pressure_fraction(sample, 10min), 0.02);
 }
@@ -50,7 +50,7 @@ TEST(LatencyPriceTest, RisesOnlyIfMostTrafficIsDelayedAndReturnsToZero) {
                            {.neutral_price = 1,
                             .spare_fraction = 0.5,
                             .is_paced = true,
-                            .floor_pressure = pressure,
+                            .reservation_pressure = pressure,
                             .delayed_fraction = delayed_fraction},
                            0, now);
     }

@@ -1,4 +1,4 @@
-#include "qos/floor_monitor.h"
+#include "qos/reservation_monitor.h"
 
 #include <utility>
 
@@ -36,7 +36,7 @@ bool ConcurrencyMonitor::is_near_peak(TimePoint now) const {
   return latency_meter_.get_rate(now + kTimeConstant / 16) >= kMinPeakFraction * peak_count_;
 }
 
-double FloorMonitor::record_sample(const Sample& sample, TimePoint now) {
+double ReservationMonitor::record_sample(const Sample& sample, TimePoint now) {
   const Duration gap = std::min(now - std::exchange(sample_time_, now), kSmoothingDuration);
   const double budget_seconds = to_seconds(std::max<Duration>(sample.budget, 1us));
   const Duration latency =

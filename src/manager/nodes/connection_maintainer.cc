@@ -1,4 +1,4 @@
-#include "manager/nodes/connection_keeper.h"
+#include "manager/nodes/connection_maintainer.h"
 
 #include <chrono>
 #include <tuple>

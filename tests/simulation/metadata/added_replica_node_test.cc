@@ -1,4 +1,4 @@
-// I22 when storage nodes join while a write quorum of the earlier keepers is down.
+// I22 when storage nodes join while a write quorum of the earlier replica nodes is down.
 
 #include "manager/store/records.h"
 #include "support/cluster/restore_fixture.h"
@@ -6,9 +6,9 @@
 namespace twinblk {
 namespace {
 
-class AddedKeeperTest : public RestoreTest {
+class AddedReplicaNodeTest : public RestoreTest {
  protected:
-  void replace_keepers(const std::vector<std::string>& names) {
+  void replace_replica_nodes(const std::vector<std::string>& names) {
     for (const std::string& name : names) {
       cluster.crash_node(cluster.get_node(name), CrashMode::kProcessKill);
     }
@@ -35,7 +35,7 @@ class AddedKeeperTest : public RestoreTest {
 
   // Creates the volume "first" with a new node for each stopped one. Then only those run again.
   void create_without(const std::vector<std::string>& names, const KeyValueList& next_etcd) {
-    replace_keepers(names);
+    replace_replica_nodes(names);
     try_creation("first");
     run_only(names, next_etcd);
   }
@@ -59,13 +59,13 @@ class AddedKeeperTest : public RestoreTest {
   std::vector<std::string> confirmed_names;
 };
 
-TEST_F(AddedKeeperTest, TheyConfirmNothingThatARestoreWithoutThemUndoes) {
+TEST_F(AddedReplicaNodeTest, TheyConfirmNothingThatARestoreWithoutThemUndoes) {
   create_without({"storage0", "storage1", "storage2", "storage3"}, make_empty_etcd());
   ASSERT_OK(get_status(restore_backup({"host0", "host1", "host2", "host3"})));
   expect_confirmed_volumes();
 }
 
-TEST_F(AddedKeeperTest, EarlierKeepersConfirmNothingThatARestoreUndoes) {
+TEST_F(AddedReplicaNodeTest, EarlierReplicaNodesConfirmNothingThatARestoreUndoes) {
   create_without({"storage1", "storage2"}, etcd_snapshot);
   try_creation("second");
   start_nodes(NodeType::kStorage);
@@ -75,12 +75,12 @@ TEST_F(AddedKeeperTest, EarlierKeepersConfirmNothingThatARestoreUndoes) {
   expect_confirmed_volumes();
 }
 
-TEST_F(AddedKeeperTest, TheyCountOnceALostKeeperIsRemoved) {
-  replace_keepers({"storage1", "storage2"});
+TEST_F(AddedReplicaNodeTest, TheyCountOnceALostReplicaNodeIsRemoved) {
+  replace_replica_nodes({"storage1", "storage2"});
   simulator.run_for(20s);  // A creation needs a root group on the new nodes.
   create_unconfirmed_volume("first");
   remove_node("storage1");
-  // Of the first keepers, only storage3 remains.
+  // Of the first replica nodes, only storage3 remains.
   cluster.crash_node(cluster.get_node("storage0"), CrashMode::kProcessKill);
   ASSERT_OK(get_status(create_detached_volume("second", 5s)));
   replace_etcd(make_empty_etcd(), {NodeType::kManager});
@@ -90,8 +90,8 @@ TEST_F(AddedKeeperTest, TheyCountOnceALostKeeperIsRemoved) {
   EXPECT_EQ(response->volume_count(), 4);
 }
 
-TEST_F(AddedKeeperTest, DrainOfSilentKeepersDoesNotReplaceTheirQuorum) {
-  replace_keepers({"storage1", "storage2"});
+TEST_F(AddedReplicaNodeTest, DrainOfSilentReplicaNodesDoesNotReplaceTheirQuorum) {
+  replace_replica_nodes({"storage1", "storage2"});
   for (const char* name : {"storage1", "storage2"}) {
     admin::v1::DrainNodeRequest request;
     request.set_name(name);
@@ -101,14 +101,14 @@ TEST_F(AddedKeeperTest, DrainOfSilentKeepersDoesNotReplaceTheirQuorum) {
 }
 
 // storage4 alone has confirmed its undrain.
-class UndrainedKeeperTest : public AddedKeeperTest {
+class UndrainedReplicaNodeTest : public AddedReplicaNodeTest {
  protected:
   void SetUp() override {
     cluster.add_node(NodeType::kStorage, "rack0");
     simulator.run_for(3s);
     drain.set_name("storage4");
     ASSERT_OK(get_status(call_manager(&Manager::drain_node, drain)));
-    replace_keepers({"storage1", "storage2"});
+    replace_replica_nodes({"storage1", "storage2"});
     undrain.set_name("storage4");
     ASSERT_OK(get_status(call_manager(&Manager::undrain_node, undrain, 5s)));
   }
@@ -129,27 +129,27 @@ class UndrainedKeeperTest : public AddedKeeperTest {
   admin::v1::UndrainNodeRequest undrain;
 };
 
-TEST_F(UndrainedKeeperTest, UndrainOutlastsARollback) {
+TEST_F(UndrainedReplicaNodeTest, UndrainOutlastsARollback) {
   roll_back_etcd();
   EXPECT_FALSE(is_draining_after_restore());
 }
 
-TEST_F(UndrainedKeeperTest, DrainAfterTheRollbackRemains) {
+TEST_F(UndrainedReplicaNodeTest, DrainAfterTheRollbackRemains) {
   roll_back_etcd();
   ASSERT_OK(get_status(call_manager(&Manager::drain_node, drain)));
   EXPECT_TRUE(is_draining_after_restore());
 }
 
-TEST_F(UndrainedKeeperTest, RepeatedUndrainSucceeds) {
+TEST_F(UndrainedReplicaNodeTest, RepeatedUndrainSucceeds) {
   ASSERT_OK(get_status(call_manager(&Manager::undrain_node, undrain, 5s)));
 }
 
 // A restore does not wait for a removed node.
-TEST_F(AddedKeeperTest, RemovedNodeDoesNotConfirmItsRepeatedUndrain) {
+TEST_F(AddedReplicaNodeTest, RemovedNodeDoesNotConfirmItsRepeatedUndrain) {
   cluster.add_node(NodeType::kStorage, "rack0");
   simulator.run_for(3s);
   remove_node("storage4");
-  replace_keepers({"storage1", "storage2"});
+  replace_replica_nodes({"storage1", "storage2"});
   admin::v1::UndrainNodeRequest undrain;
   undrain.set_name("storage4");
   for (int count = 0; count < 2; ++count) {
@@ -158,7 +158,7 @@ TEST_F(AddedKeeperTest, RemovedNodeDoesNotConfirmItsRepeatedUndrain) {
   }
 }
 
-TEST_F(AddedKeeperTest, NodesThatReturnForALiftCountWithoutTheOnlyKeeperOfTheRefusal) {
+TEST_F(AddedReplicaNodeTest, NodesThatReturnForALiftCountWithoutTheOnlyReplicaNodeOfTheRefusal) {
   crash_nodes(NodeType::kStorage);
   replace_etcd(make_empty_etcd(), {});
   cluster.start_node(cluster.get_node("storage0"));
@@ -170,7 +170,7 @@ TEST_F(AddedKeeperTest, NodesThatReturnForALiftCountWithoutTheOnlyKeeperOfTheRef
   ASSERT_OK(get_status(create_detached_volume("created", 5s)));
 }
 
-TEST_F(AddedKeeperTest, DrainWaitsWhileCommandsDependOnTheNode) {
+TEST_F(AddedReplicaNodeTest, DrainWaitsWhileCommandsDependOnTheNode) {
   create_spare_volume("deleted");
   for (const char* rack : {"rack1", "rack2", "rack0"}) {
     cluster.add_node(NodeType::kStorage, rack);
@@ -201,8 +201,8 @@ TEST_F(AddedKeeperTest, DrainWaitsWhileCommandsDependOnTheNode) {
   ASSERT_OK(get_status(call_manager(&Manager::drain_node, drain)));
 }
 
-TEST_F(AddedKeeperTest, RemovalWithoutAcceptedMetadataLossCreatesNoSecondQuorum) {
-  replace_keepers({"storage1", "storage2"});
+TEST_F(AddedReplicaNodeTest, RemovalWithoutAcceptedMetadataLossCreatesNoSecondQuorum) {
+  replace_replica_nodes({"storage1", "storage2"});
   admin::v1::RemoveNodeRequest removal;
   removal.set_name("storage1");
   removal.set_accept_rollback_risk(true);
@@ -218,7 +218,7 @@ TEST_F(AddedKeeperTest, RemovalWithoutAcceptedMetadataLossCreatesNoSecondQuorum)
   expect_confirmed_volumes();
 }
 
-TEST_F(AddedKeeperTest, LostNodeNeedsAcceptedMetadataLoss) {
+TEST_F(AddedReplicaNodeTest, LostNodeNeedsAcceptedMetadataLoss) {
   admin::v1::RestoreMetadataRequest request;
   request.add_lost_nodes("storage1");
   const Status status = call_manager(&Manager::restore_metadata, request).get_status();
@@ -227,7 +227,7 @@ TEST_F(AddedKeeperTest, LostNodeNeedsAcceptedMetadataLoss) {
   ASSERT_OK(get_status(show_volume("volume0")));
 }
 
-TEST(FirstKeeperTest, NoCommandIsConfirmedBeforeItRegisters) {
+TEST(FirstReplicaNodeTest, NoCommandIsConfirmedBeforeItRegisters) {
   configure_log();
   RestoreScenario scenario(1, {});
   scenario.crash_nodes(NodeType::kStorage);

@@ -15,7 +15,7 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 
 // The storage nodes' state directories are not mounted during a restore from an old backup.
-class UnprovenRestoreTest : public RestoreTest {
+class UnverifiedRestoreTest : public RestoreTest {
  protected:
   void SetUp() override { refuse_volumes({"volume0", "volume1"}); }
 
@@ -71,13 +71,13 @@ class UnprovenRestoreTest : public RestoreTest {
   KeyValueList intact_etcd;
 };
 
-TEST_F(UnprovenRestoreTest, ReturningReplicasLiftTheRefusals) {
+TEST_F(UnverifiedRestoreTest, ReturningReplicasLiftTheRefusals) {
   mount_state_directories();
   ASSERT_NO_FATAL_FAILURE(expect_refusals_lifted());
   ASSERT_OK(verify_data());
 }
 
-TEST_F(UnprovenRestoreTest, EvidenceOutlastsAnotherRefusingRestoreAndRestarts) {
+TEST_F(UnverifiedRestoreTest, EvidenceOutlastsAnotherRefusingRestoreAndRestarts) {
   EXPECT_EQ(restore_backup()->refused_volumes_size(), 2);
   for (int restart = 0; restart < 2; ++restart) {
     crash_nodes(NodeType::kHost);
@@ -89,13 +89,13 @@ TEST_F(UnprovenRestoreTest, EvidenceOutlastsAnotherRefusingRestoreAndRestarts) {
   ASSERT_OK(verify_data());
 }
 
-TEST_F(UnprovenRestoreTest, ReturningEtcdLiftsTheRefusals) {
+TEST_F(UnverifiedRestoreTest, ReturningEtcdLiftsTheRefusals) {
   replace_etcd(intact_etcd, {NodeType::kManager});
   ASSERT_NO_FATAL_FAILURE(expect_refusals_lifted());
   ASSERT_OK(verify_data());
 }
 
-TEST_F(UnprovenRestoreTest, VolumeThatWasDeletedMeanwhileStaysDeleted) {
+TEST_F(UnverifiedRestoreTest, VolumeThatWasDeletedMeanwhileStaysDeleted) {
   ASSERT_OK(delete_volume("volume1"));
   mount_state_directories();
   ASSERT_NO_FATAL_FAILURE(expect_refusals_lifted());
@@ -103,7 +103,7 @@ TEST_F(UnprovenRestoreTest, VolumeThatWasDeletedMeanwhileStaysDeleted) {
 }
 
 // Only the replicas of the metadata know of the deletion.
-class PendingTombstoneRestoreTest : public UnprovenRestoreTest {
+class PendingTombstoneRestoreTest : public UnverifiedRestoreTest {
  protected:
   void SetUp() override {}
 };
@@ -131,7 +131,7 @@ TEST_F(PendingTombstoneRestoreTest, LiftCommitsTheTombstoneOfAnInterruptedDeleti
   EXPECT_FALSE(etcd.read_key(key).value);
 }
 
-TEST_F(UnprovenRestoreTest, VolumeThatWasCreatedMeanwhileIsKeptAndTheRefusalsAreLifted) {
+TEST_F(UnverifiedRestoreTest, VolumeThatWasCreatedMeanwhileIsKeptAndTheRefusalsAreLifted) {
   VolumeWorkload& created = add_volume(std::make_unique<VolumeWorkload>(
       cluster, "created", WorkloadOptions{.max_think_time = 200ms}));
   ASSERT_OK(run_step("create", created.create_volume(kProgressTimeout)));
@@ -144,7 +144,7 @@ TEST_F(UnprovenRestoreTest, VolumeThatWasCreatedMeanwhileIsKeptAndTheRefusalsAre
   ASSERT_OK(verify_data());
 }
 
-TEST_F(UnprovenRestoreTest, EvidenceOutlastsARestoreWhileACreatedVolumeExists) {
+TEST_F(UnverifiedRestoreTest, EvidenceOutlastsARestoreWhileACreatedVolumeExists) {
   create_spare_volume("created");
   mount_state_directories();
   ASSERT_OK(get_status(restore_backup()));
@@ -158,7 +158,7 @@ TEST_F(UnprovenRestoreTest, EvidenceOutlastsARestoreWhileACreatedVolumeExists) {
   ASSERT_OK(verify_data());
 }
 
-TEST_F(RestoreTest, RefusalsAreLiftedIfTheKeeperThatStayedHadTheNewestReplica) {
+TEST_F(RestoreTest, RefusalsAreLiftedIfTheReplicaNodeThatStayedHadTheNewestReplica) {
   const std::vector<std::string> absent_names{"storage0", "storage1"};
   for (const std::string& name : absent_names) {
     cluster.crash_node(cluster.get_node(name), CrashMode::kProcessKill);
@@ -251,7 +251,7 @@ TEST_F(RestoreTest, LiftFindsTheCopiesOnDevicesThatTheRefusalNumberedDifferently
 }
 
 // The backup has an outdated rate of a volume that no host knows.
-class UpdatedVolumeRestoreTest : public UnprovenRestoreTest {
+class UpdatedVolumeRestoreTest : public UnverifiedRestoreTest {
  protected:
   void SetUp() override {
     create_spare_volume("updated");
@@ -292,7 +292,7 @@ TEST_F(UpdatedVolumeRestoreTest, DefaultWeightFollowsTheLiftedRate) {
   EXPECT_EQ(show_volume("updated")->weight(), 9000);
 }
 
-TEST_F(UnprovenRestoreTest, DeletionOfAnUnlistedVolumeFailsUnlessItIsARepetition) {
+TEST_F(UnverifiedRestoreTest, DeletionOfAnUnlistedVolumeFailsUnlessItIsARepetition) {
   for (int count = 0; count < 2; ++count) {
     ASSERT_OK(delete_volume("volume1"));
   }
@@ -302,7 +302,7 @@ TEST_F(UnprovenRestoreTest, DeletionOfAnUnlistedVolumeFailsUnlessItIsARepetition
   ASSERT_OK(delete_volume("unknown"));
 }
 
-TEST_F(UnprovenRestoreTest, UnlistedVolumeReturnsAfterEveryListedOneWasDeleted) {
+TEST_F(UnverifiedRestoreTest, UnlistedVolumeReturnsAfterEveryListedOneWasDeleted) {
   create_spare_volume("created");
   ASSERT_OK(delete_volume("volume0"));
   ASSERT_OK(delete_volume("volume1"));
@@ -327,14 +327,14 @@ TEST_F(UpdatedVolumeRestoreTest, BackupFromAnEarlierRefusalRevertsNoUpdate) {
   EXPECT_EQ(show_volume("updated")->paid_iops(), 800);
 }
 
-TEST_F(UnprovenRestoreTest, UnlistedNameStaysDeletedOnceNoVolumeIsRefused) {
+TEST_F(UnverifiedRestoreTest, UnlistedNameStaysDeletedOnceNoVolumeIsRefused) {
   ASSERT_OK(delete_volume("volume0"));
   ASSERT_OK(delete_volume("volume1"));
   expect_deletion_to_outlast_lift();
 }
 
 // The backup lists an earlier volume with the name "later".
-class ReusedNameRestoreTest : public UnprovenRestoreTest {
+class ReusedNameRestoreTest : public UnverifiedRestoreTest {
  protected:
   void SetUp() override {
     create_spare_volume("later");
@@ -372,7 +372,7 @@ TEST_F(ReusedNameRestoreTest, DeletionInTheBackupRenamesNoLaterVolume) {
   EXPECT_EQ(show_volume("later")->id(), later_id);
 }
 
-TEST_F(UnprovenRestoreTest, RestoreDoesNotWaitForAHostThatWasRemovedMeanwhile) {
+TEST_F(UnverifiedRestoreTest, RestoreDoesNotWaitForAHostThatWasRemovedMeanwhile) {
   cluster.crash_node(cluster.get_node("host3"), CrashMode::kProcessKill);
   api::RemoveNodeRequest request;
   request.set_name("host3");
@@ -381,7 +381,7 @@ TEST_F(UnprovenRestoreTest, RestoreDoesNotWaitForAHostThatWasRemovedMeanwhile) {
 }
 
 // The backup lists an image, but not its clone.
-class UnlistedCloneRestoreTest : public UnprovenRestoreTest {
+class UnlistedCloneRestoreTest : public UnverifiedRestoreTest {
  protected:
   void SetUp() override {
     ASSERT_OK(create_image("base", "volume1", kProgressTimeout));
@@ -391,7 +391,7 @@ class UnlistedCloneRestoreTest : public UnprovenRestoreTest {
     ImageOperator images(*this);
     unlisted_clone->get_history().inherit_contents(
         get_volumes()[1]->get_history(), *simulator.run_until_ready(images.read_image("base")));
-    UnprovenRestoreTest::SetUp();
+    UnverifiedRestoreTest::SetUp();
   }
 
   Status create_clone() {
@@ -456,7 +456,7 @@ TEST_F(DeletedCloneRestoreTest, RepeatedRestoreDoesNotCompleteADeletedImage) {
   }
 }
 
-TEST_F(UnprovenRestoreTest, ReturningEtcdLiftsTheRefusalsWithoutHalfOfTheKeepers) {
+TEST_F(UnverifiedRestoreTest, ReturningEtcdLiftsTheRefusalsWithoutHalfOfTheReplicaNodes) {
   const std::vector<std::string> lost_names{"storage0", "storage3"};
   for (const std::string& name : lost_names) {
     cluster.crash_node(cluster.get_node(name), CrashMode::kProcessKill);
@@ -467,7 +467,7 @@ TEST_F(UnprovenRestoreTest, ReturningEtcdLiftsTheRefusalsWithoutHalfOfTheKeepers
   ASSERT_OK(verify_data());
 }
 
-TEST_F(UnprovenRestoreTest, InterruptedLiftKeepsTheRecordsOfTheReturningEtcd) {
+TEST_F(UnverifiedRestoreTest, InterruptedLiftKeepsTheRecordsOfTheReturningEtcd) {
   replace_etcd(intact_etcd, {NodeType::kManager});
   simulator.run_for(3s);
   const SimulatedMetadataServer& server = cluster.get_metadata_server();
@@ -483,10 +483,10 @@ TEST_F(UnprovenRestoreTest, InterruptedLiftKeepsTheRecordsOfTheReturningEtcd) {
 
 // The state directories that replaced the first ones are absent too during a second restore, whose
 // backup lists the volume "created".
-class SecondRefusalTest : public UnprovenRestoreTest {
+class SecondRefusalTest : public UnverifiedRestoreTest {
  protected:
   void SetUp() override {
-    UnprovenRestoreTest::SetUp();
+    UnverifiedRestoreTest::SetUp();
     create_spare_volume("created");
     ASSERT_OK(change_paid_iops(0, 1234));
     take_backups();
@@ -553,7 +553,7 @@ TEST_F(SecondRefusalTest, ReplicasFromBeforeTheFirstRefusalDoNotProveALaterBacku
   EXPECT_EQ(show_volume("volume0")->paid_iops(), 4321);
 }
 
-TEST_F(UnprovenRestoreTest, LiftKeepsALossThatWasAcceptedMeanwhile) {
+TEST_F(UnverifiedRestoreTest, LiftKeepsALossThatWasAcceptedMeanwhile) {
   api::AbandonStorageRequest request;
   request.set_accept_data_loss(true);
   for (SimulatedNode* node : cluster.list_nodes(NodeType::kStorage)) {
@@ -579,13 +579,13 @@ TEST_F(UnprovenRestoreTest, LiftKeepsALossThatWasAcceptedMeanwhile) {
   EXPECT_EQ(change_attachment(0, "host0").get_code(), ErrorCode::kRefused);
 }
 
-TEST_F(UnprovenRestoreTest, UnprovenVolumeIsNeverReportedAsDestaged) {
+TEST_F(UnverifiedRestoreTest, UnverifiedVolumeIsNeverReportedAsDestaged) {
   EXPECT_EQ(simulator.run_until_ready(get_volumes()[0]->destage_volume(10s)).get_code(),
             ErrorCode::kRefused);
   EXPECT_FALSE(show_volume("volume0")->has_statistics());
 }
 
-TEST_F(UnprovenRestoreTest, HostWithTheLogOfAnUnprovenVolumeIsNotDrained) {
+TEST_F(UnverifiedRestoreTest, HostWithTheLogOfAnUnverifiedVolumeIsNotDrained) {
   api::DrainNodeRequest request;
   request.set_name("host2");
   const Status status = get_status(call_manager(&Manager::drain_node, request, 10s));

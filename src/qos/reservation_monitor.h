@@ -21,20 +21,21 @@ class ConcurrencyMonitor {
   TimePoint response_time_;
 };
 
-// Tells whether latency keeps one direction of a volume's traffic from its floor. By Little's law,
-// the floor needs a latency below the outstanding cost divided by the paid rate: the budget.
-class FloorMonitor {
+// Tells whether latency keeps one direction of a volume's traffic from its reservation. By Little's
+// law, the reservation needs a latency below the outstanding cost divided by the paid rate: the
+// budget.
+class ReservationMonitor {
  public:
   struct Sample {
     Duration latency{};
     Duration residence{};  // The part of the latency that the shard's own price controls.
     Duration budget{};
     Duration unloaded_latency{};
-    bool is_behind = false;       // The volume lags behind its floor.
+    bool is_behind = false;       // The volume lags behind its reservation.
     bool has_spare_share = true;  // A higher price would still remove traffic.
   };
 
-  // Returns the value for RequestTag::floor_pressure.
+  // Returns the value for RequestTag::reservation_pressure.
   double record_sample(const Sample& sample, TimePoint now);
 
  private:
