@@ -297,8 +297,9 @@ void VolumePacer::release_read_window(std::uint64_t cost) {
 }
 
 std::uint64_t VolumePacer::get_max_read_cost(TimePoint now) const {
-  return std::max(kMinReadPieceCost, std::bit_reservation(static_cast<std::uint64_t>(
-                                         get_iops(now) * to_seconds(kReadPieceDuration))));
+  return std::max(
+      kMinReadPieceCost,
+      std::bit_floor(static_cast<std::uint64_t>(get_iops(now) * to_seconds(kReadPieceDuration))));
 }
 
 TimePoint VolumePacer::grant_turn() {

@@ -1,4 +1,4 @@
-"""Expected failures of the bugs that the README lists under "Known issues"."""
+"""Expected failures of the bugs that docs/known-issues.md lists."""
 
 from collections.abc import Iterator
 from contextlib import contextmanager
