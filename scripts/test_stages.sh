@@ -32,6 +32,10 @@ run_buffered_stage() {
   return "$exit_code"
 }
 
+has_stage_passed() {
+  grep -qs '^0 ' "$stage_directory/$1.result"
+}
+
 # Runs the command $1... in the background.
 start_job() {
   (
