@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "backend/api/volume_throttle.h"
 #include "base/checksum.h"
 #include "base/future.h"
 #include "base/status.h"
@@ -28,23 +29,6 @@ struct WrittenRanges {
   bool is_throttled = false;  // Further queries may have to wait for the rate controller.
 };
 
-// What a tenant bought. One paid I/O is a request of up to 16 KiB.
-struct VolumeRate {
-  std::uint64_t paid_iops = 0;
-  std::uint64_t weight = 0;
-  std::uint64_t limit_iops = 0;  // Zero is unlimited.
-  // The dirty budget is so full that the guest's writes depend on destage.
-  bool is_destage_urgent = false;
-  // Destage's least share of the volume's rate while read misses also wait.
-  double destage_share = 0;
-  // The paid I/Os that the guest has written so far while destage was urgent and throttled.
-  std::uint64_t guest_write_count = 0;
-  // The backend I/Os that partial blocks have recently added to each paid I/O of the guest.
-  double overhead_ratio = 0;
-
-  bool operator==(const VolumeRate&) const = default;
-};
-
 // The clone for which an image is read.
 struct ReadPayer {
   VolumeId volume_id{};
@@ -52,24 +36,11 @@ struct ReadPayer {
   std::uint64_t weight = 1;
 };
 
-// The state of a volume whose requests wait because the storage nodes are saturated.
-struct BackendThrottling {
-  double iops = 0;                 // See qos::VolumePacer::get_target_iops().
-  bool is_oversubscribed = false;  // It gets less than its paid rate.
-  bool is_host_saturated = false;  // This host's threads or link limit it, not the storage nodes.
-  Duration write_latency{};        // Of write(), without the rate controller's delay.
-  // The progress of the commit that ends at this sequence.
-  Sequence commit_sequence{};
-  std::uint64_t sent_block_count = 0;
-};
-
 // One lease holder's access to a volume's destaged data, used by one thread. Operations retry
 // through node failures for as long as it takes; destroying a Future abandons the operation.
 // The volume outlives its Futures.
-class BackendVolume {
+class BackendVolume : public VolumeThrottle {
  public:
-  virtual ~BackendVolume() = default;
-
   // Returns verified extents that cover `range` exactly, in order. It reflects every write() that
   // completed earlier, under this or any earlier epoch. Blocks of an unfinished write() may have
   // their old or new contents. Fails only if a block cannot be read or decoded.
@@ -80,12 +51,6 @@ class BackendVolume {
                                                              ReadPayer /*payer*/) {
     return read(range);
   }
-
-  // Charges this volume for reads that read_for_payer() of another Backend has completed.
-  virtual void charge_image_reads(std::uint64_t /*paid_io_count*/) {}
-  // Reports the paid I/Os that a clone has added by dividing reads between this volume and its
-  // image.
-  virtual void record_split_reads(std::uint64_t /*paid_io_count*/) {}
 
   // Adds sorted, disjoint extents to the next commit; see CommittingVolume. The holder stops at an
   // abandoned or failed call.
@@ -98,7 +63,7 @@ class BackendVolume {
       BlockRange range, ReadPayer /*payer*/) {
     return find_allocated_ranges(range);
   }
-  // The same, but it also tells zeroed blocks from unwritten ones. The default claims nothing.
+  // The same, but it also tells zeroed blocks from unwritten ones. By default, all may have data.
   virtual Future<Result<WrittenRanges>> find_written_ranges(BlockRange range) {
     return Future<Result<WrittenRanges>>::make_ready(WrittenRanges{.allocated = {range}});
   }
@@ -106,10 +71,6 @@ class BackendVolume {
                                                                       ReadPayer /*payer*/) {
     return find_written_ranges(range);
   }
-
-  virtual void set_rate(const VolumeRate& rate) = 0;
-  // Completes when the rate controller next delays a request.
-  virtual Future<BackendThrottling> wait_for_throttling() = 0;
 };
 
 }  // namespace twinblk
