@@ -58,11 +58,11 @@ the lease check after a read: a read that began under a valid lease is lineariza
 | I9 | `find_same_device_report` ignores the device generation | `RecoveryPlanTest.ReplacementOfOwnerMachineDoesNotEndLease` |  |
 | I9 | `register_shard` ignores the high-water mark | `ControlServiceTest.GenerationIncreasesForNewOrRolledBackDevice` |  |
 | I9 | `FragmentRepairer::is_complete` ignores missing records | `RecoveryTest.EmptiedCopyThatAnswersReceivesItsRecordsAgain` | yes |
-| I9 | `FragmentRepairer::replace_copies` commits the new list before it copies | `ReportedFaultTest.LossOfOwnerDuringRemirroringKeepsAbsentCompleteCopy` | yes |
+| I9 | `FragmentRepairer::replace_copies` commits the new list before it copies | `OverlappingFaultTest.LossOfOwnerDuringRemirroringKeepsAbsentCompleteCopy` | yes |
 | I9 | The `ReplaceCopies` transition ignores `expected_revision` | `RecoveryTest.LateReplacementOfCopiesDoesNotDelistNewerCopy` | yes |
 | I9 | `check_copy` accepts a restarted copy of a sealed fragment | `RecoveryTest.HealthIsNotOkWhileRestartedCopyOfSealedFragmentIsUnverified` | yes |
 | I10 | `validate_fragment_available` always succeeds | `RecoveryPlanTest.DamagedRecordIsNotEndOfLog` |  |
-| I10 | `read_from_log` reads the backend when both copies fail | `ReportedFaultTest.DirtyBlockThatIsCorruptOnBothCopiesIsNotReadFromBackend` | yes |
+| I10 | `read_from_log` reads the backend when both copies fail | `OverlappingFaultTest.DirtyBlockThatIsCorruptOnBothCopiesIsNotReadFromBackend` | yes |
 | I10 | `FragmentRepairer` does not call `record_availability` | `RefusalTest.WriteThatWaitsBehindPartialWriteFailsToo` | yes |
 | I11 | `try_detach_volume` returns while a fragment is open | `VolumeCommandsTest.DetachReturnsOnlyAfterOpenFragmentIsSealed` |  |
 | I11 | `wait_until_adopted` returns before the session serves | `BothCopiesLostTest.AttachIsRefusedWithHostNamesUntilOneReturns` |  |

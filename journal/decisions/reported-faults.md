@@ -4,7 +4,7 @@ Users and developers of replicated block stores (1 to 7) and of block caches (8 
 faults. Each is a question for this design. The summaries are second-hand, from excerpts of the
 reports, and the link of 14 was built from a message id. twinblk passed all of the tests unchanged.
 
-Tests without a suite name are new, in `tests/simulation/host/reported_faults_test.cc`.
+Tests without a suite name are new, in `tests/simulation/host/overlapping_faults_test.cc`.
 
 | | Report | Fault | Tests |
 |---|---|---|---|

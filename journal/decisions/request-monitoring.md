@@ -56,3 +56,9 @@ Measured on tmpfs, on a shared 32-core virtual machine. The builds before and af
 `perf` attributes 0.12% of the host's samples to the new functions, or 0.24 us per write on a loaded machine, without the
 clock read. That does not explain a difference of 2.5 us. The placement of the two clusters' memory or the unrelated commits
 may, but this is not established: the comparison needs repeating with the parent commit and with the clusters swapped.
+
+## What remains of the own metrics code
+
+prometheus-cpp serializes every response. `MetricSet` only sums the shards' copies into the library's types, and the other files define this product's metrics.
+The one replaced part is the HTTP server, of 100 lines: with the library's, [eight idle connections blocked a scrape](../bugs/k20-ports-and-units.md).
+The library's counters were not timed against plain ones.

@@ -1,4 +1,4 @@
-// Faults that were reported for other replicated stores and caches.
+// Faults that overlap with recovery, destage or reuse, as reported for other replicated stores.
 // journal/decisions/reported-faults.md has the reports, by the numbers used here.
 
 #include "metadata/lease/lease_transitions.h"
@@ -9,7 +9,7 @@ namespace {
 
 constexpr std::uint64_t kBlockCount = 128;
 
-class ReportedFaultTest : public ScriptedFixture {
+class OverlappingFaultTest : public ScriptedFixture {
  protected:
   // Writes each block as a record of its own.
   void fill_blocks(int value) {
@@ -32,11 +32,11 @@ class ReportedFaultTest : public ScriptedFixture {
 };
 
 // The parameter is the seed, and also selects the moment of the fault.
-class ReportedFaultSweepTest : public ReportedFaultTest,
-                               public testing::WithParamInterface<std::uint64_t> {};
+class OverlappingFaultSweepTest : public OverlappingFaultTest,
+                                  public testing::WithParamInterface<std::uint64_t> {};
 
 // 1.
-TEST_F(ReportedFaultTest, AppendThatArrivesAfterNewerWriteDoesNotReplaceIt) {
+TEST_F(OverlappingFaultTest, AppendThatArrivesAfterNewerWriteDoesNotReplaceIt) {
   options.host_count = 6;
   start_cluster();
   set_backend_reachable(*owner, false);
@@ -52,7 +52,7 @@ TEST_F(ReportedFaultTest, AppendThatArrivesAfterNewerWriteDoesNotReplaceIt) {
 }
 
 // 4.
-TEST_F(ReportedFaultTest, MirrorThatRejoinsAndTakesOverAtOnceServesWritesThatItMissed) {
+TEST_F(OverlappingFaultTest, MirrorThatRejoinsAndTakesOverAtOnceServesWritesThatItMissed) {
   options.cache_size_bytes = 32 * kMiB;
   start_cluster();
   set_backend_reachable(*owner, false);
@@ -67,7 +67,7 @@ TEST_F(ReportedFaultTest, MirrorThatRejoinsAndTakesOverAtOnceServesWritesThatItM
 }
 
 // 5.
-TEST_P(ReportedFaultSweepTest, CrashDuringRemirroringKeepsCompleteCopy) {
+TEST_P(OverlappingFaultSweepTest, CrashDuringRemirroringKeepsCompleteCopy) {
   options.host_count = 6;
   start_cluster(GetParam());
   set_backend_reachable(*owner, false);
@@ -98,7 +98,7 @@ TEST_P(ReportedFaultSweepTest, CrashDuringRemirroringKeepsCompleteCopy) {
 }
 
 // 5.
-TEST_F(ReportedFaultTest, LossOfOwnerDuringRemirroringKeepsAbsentCompleteCopy) {
+TEST_F(OverlappingFaultTest, LossOfOwnerDuringRemirroringKeepsAbsentCompleteCopy) {
   options.host_count = 6;
   start_cluster();
   set_backend_reachable(*owner, false);
@@ -116,7 +116,7 @@ TEST_F(ReportedFaultTest, LossOfOwnerDuringRemirroringKeepsAbsentCompleteCopy) {
 }
 
 // 6.
-TEST_P(ReportedFaultSweepTest, ReplicaThatLostPowerDuringRebuildHoldsAllDataOnceHealthy) {
+TEST_P(OverlappingFaultSweepTest, ReplicaThatLostPowerDuringRebuildHoldsAllDataOnceHealthy) {
   options.storage_count = 3;
   start_cluster(GetParam());
   fill_blocks(1);
@@ -145,7 +145,7 @@ TEST_P(ReportedFaultSweepTest, ReplicaThatLostPowerDuringRebuildHoldsAllDataOnce
 }
 
 // 7.
-TEST_F(ReportedFaultTest, TwoOfThreeReplicasThatReturnAfterLongOutageServeNoOldData) {
+TEST_F(OverlappingFaultTest, TwoOfThreeReplicasThatReturnAfterLongOutageServeNoOldData) {
   options.storage_count = 3;
   start_cluster();
   const std::vector<SimulatedNode*> storage = cluster->list_nodes(NodeType::kStorage);
@@ -166,7 +166,7 @@ TEST_F(ReportedFaultTest, TwoOfThreeReplicasThatReturnAfterLongOutageServeNoOldD
 }
 
 // 8.
-TEST_P(ReportedFaultSweepTest, PowerLossAfterAnyDeviceWriteLeavesOldOrNewContents) {
+TEST_P(OverlappingFaultSweepTest, PowerLossAfterAnyDeviceWriteLeavesOldOrNewContents) {
   options.destage_delay = 0s;
   start_cluster(GetParam());
   const auto count_device_writes = [this] {
@@ -198,7 +198,7 @@ TEST_P(ReportedFaultSweepTest, PowerLossAfterAnyDeviceWriteLeavesOldOrNewContent
 }
 
 // 9.
-TEST_F(ReportedFaultTest, VolumeWithNameOfDeletedOneReadsZeroesFromReusedDevices) {
+TEST_F(OverlappingFaultTest, VolumeWithNameOfDeletedOneReadsZeroesFromReusedDevices) {
   start_cluster();
   fill_blocks(1);
   ASSERT_OK(run_operation(destage_volume()));
@@ -220,7 +220,7 @@ TEST_F(ReportedFaultTest, VolumeWithNameOfDeletedOneReadsZeroesFromReusedDevices
 }
 
 // 11. Simulated devices have no bandwidth limit, so this detects only waiting for destage.
-TEST_F(ReportedFaultTest, WritesDoNotWaitForDestageOfTheSameBlocks) {
+TEST_F(OverlappingFaultTest, WritesDoNotWaitForDestageOfTheSameBlocks) {
   options.cache_size_bytes = 256 * kMiB;
   options.storage_size_bytes = kLargeDriveBytes;
   start_cluster();
@@ -238,7 +238,7 @@ TEST_F(ReportedFaultTest, WritesDoNotWaitForDestageOfTheSameBlocks) {
 }
 
 // 12.
-TEST_F(ReportedFaultTest, DetachAndAttachCompleteWhileLogIsFull) {
+TEST_F(OverlappingFaultTest, DetachAndAttachCompleteWhileLogIsFull) {
   start_cluster();
   set_units_reachable_from_hosts(false);
   std::uint64_t block_count = 0;
@@ -258,7 +258,7 @@ TEST_F(ReportedFaultTest, DetachAndAttachCompleteWhileLogIsFull) {
 }
 
 // 13.
-TEST_P(ReportedFaultSweepTest, OverlappingWritesReachBackendInOrderDespiteReorderedCompletions) {
+TEST_P(OverlappingFaultSweepTest, OverlappingWritesReachBackendInOrderDespiteReorderedCompletions) {
   options.destage_delay = 0s;
   start_cluster(GetParam());
   for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
@@ -284,7 +284,7 @@ TEST_P(ReportedFaultSweepTest, OverlappingWritesReachBackendInOrderDespiteReorde
 }
 
 // 14.
-TEST_F(ReportedFaultTest, DirtyBlockThatIsCorruptOnBothCopiesIsNotReadFromBackend) {
+TEST_F(OverlappingFaultTest, DirtyBlockThatIsCorruptOnBothCopiesIsNotReadFromBackend) {
   options.recent_data_bytes = 0;
   start_cluster();
   ASSERT_OK(write_block(*owner, 0, 1));
@@ -304,7 +304,7 @@ TEST_F(ReportedFaultTest, DirtyBlockThatIsCorruptOnBothCopiesIsNotReadFromBacken
   EXPECT_EQ(read_block(*owner, 0), 3);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ReportedFaultSweepTest, testing::Range<std::uint64_t>(1, 7));
+INSTANTIATE_TEST_SUITE_P(Seeds, OverlappingFaultSweepTest, testing::Range<std::uint64_t>(1, 7));
 
 }  // namespace
 }  // namespace twinblk
