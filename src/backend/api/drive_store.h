@@ -65,6 +65,8 @@ class DriveStore {
   virtual Status get_failure() const = 0;
 
   // Completes when the unit is durable. It replaces a damaged unit and keeps an intact one.
+  // With `unit.is_damaged` the pages may be wrong: they replace a unit only if they match its
+  // digest, and a new unit stays damaged until a verified one replaces it.
   // `deadline` orders the device's operations.
   virtual Future<Status> write_unit(UnitDescriptor unit, BufferList pages, BlockChecksums checksums,
                                     SpaceClass space_class, TimePoint deadline) = 0;

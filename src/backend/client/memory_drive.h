@@ -41,6 +41,14 @@ class MemoryDrive final : public DriveStore {
   Future<Status> write_unit(UnitDescriptor unit, BufferList pages, BlockChecksums checksums,
                             SpaceClass space_class, TimePoint /*deadline*/) override {
     co_await wait_for_device();
+    if (const auto stored = units.find(unit.stripe_id); unit.is_damaged && stored != units.end()) {
+      if (stored->second.data.checksums != checksums) {
+        co_return make_error(ErrorCode::kAlreadyExists, "stripe_id={} differs", unit.stripe_id);
+      }
+      unit.is_damaged = false;
+    } else if (unit.is_damaged) {
+      std::ranges::fill(checksums, 0);
+    }
     co_return store_unit(unit, pages, checksums, space_class);
   }
   Future<Result<Buffer>> read_pages(StripeId id, std::uint32_t first_page, std::uint32_t page_count,

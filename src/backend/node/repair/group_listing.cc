@@ -49,14 +49,14 @@ bool merge_next_stripe(const UnitGroup& group, std::size_t own_index,
     ++cursor.entry_index;
     ++listing.entry_count;
     if (entry->is_damaged()) {
-      unit.damaged_sources |= MemberMask{1} << cursor.member_index;
       unit.is_damaged |= cursor.member_index == own_index;
-      continue;
+    } else {
+      listing.digests[cursor.member_index] += hash_stripe_id(*id);
     }
-    listing.digests[cursor.member_index] += hash_stripe_id(*id);
     if (entry->unit_index() == group.members[cursor.member_index].unit_index &&
         entry->stripe_page_count() > 0 && entry->stripe_page_count() <= kMaxStripePageCount) {
-      unit.sources |= MemberMask{1} << cursor.member_index;
+      (entry->is_damaged() ? unit.damaged_sources : unit.sources) |= MemberMask{1}
+                                                                     << cursor.member_index;
       unit.stripe_page_count = entry->stripe_page_count();
     }
   }

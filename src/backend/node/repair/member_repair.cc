@@ -168,11 +168,8 @@ int MemberRepair::compute_margin(const MissingUnit& unit) const {
 
 MemberMask MemberRepair::get_row_sources(const Entry& entry) const {
   const MemberMask sources = (entry.unit.sources | entry.unit.damaged_sources) & answering_members_;
-  return entry.unit.is_damaged && sources != entry.failed_row_sources &&
-                 std::cmp_greater(std::popcount(get_member_units(group_, sources)),
-                                  group_.code.data_count)
-             ? sources
-             : 0;
+  const int margin = compute_margin({.sources = sources & ~(MemberMask{1} << own_index_)});
+  return margin >= 0 && sources != entry.failed_row_sources ? sources : 0;
 }
 
 // A member that missed a deletion, or a writer that was fenced, leaves what looks like a loss (B7).
@@ -265,9 +262,7 @@ std::optional<RebuildRequest> MemberRepair::take_rebuild() {
   const bool decodes_by_rows = compute_margin(unit) < 0;
   const MemberMask sources =
       decodes_by_rows ? get_row_sources(entry->second) : unit.sources & answering_members_;
-  const std::uint32_t page_count =
-      decodes_by_rows ? context_.drive.find_unit(id).value_or(UnitDescriptor()).stripe_page_count
-                      : unit.stripe_page_count;
+  const std::uint32_t page_count = unit.stripe_page_count;
   if (sources == 0 || page_count == 0) {
     entry->second.stage = Stage::kNeeded;
     return std::nullopt;

@@ -137,6 +137,31 @@ TEST_P(RepairCodeTest, DeadMemberIsRebuiltOnItsReplacement) {
   EXPECT_EQ(hash_units(nodes_[spare_node_].drive), hash_units(nodes_[2].drive));
 }
 
+TEST_P(RepairCodeTest, UndecodableRowLeavesADamagedUnitWithTheOtherRowsUntilASourceReturns) {
+  const WrittenStripe stripe = write_stripe(40);
+  const StripeId id = stripe.pointer.id;
+  const BlockChecksums expected = hash_units(nodes_[1].drive).at(id);
+  for (std::size_t node = 1; node <= GetParam().parity_count; ++node) {
+    stop_node(node);
+  }
+  nodes_[0].drive.corrupt_page(id, 0);
+  replace_member(GroupId{1}, 1, spare_node_);
+  EXPECT_FALSE(wait_until_caught_up(spare_node_));
+  const MemoryDrive& spare = nodes_[spare_node_].drive;
+  ASSERT_TRUE(spare.find_unit(id).value_or(UnitDescriptor()).is_damaged);
+  EXPECT_EQ(get_status(spare_node_).lost_unit_count(), 1U);
+  const BlockChecksums partial = hash_units(spare).at(id);
+  EXPECT_TRUE(std::equal(partial.begin() + 1, partial.end(), expected.begin() + 1));
+
+  const std::uint64_t read_count = count_reads();
+  simulator_.run_for(60s);
+  EXPECT_EQ(count_reads(), read_count) << "the same sources are not decoded again";
+
+  start_node(2);
+  ASSERT_TRUE(wait_until_caught_up(spare_node_));
+  EXPECT_EQ(hash_units(spare).at(id), expected);
+}
+
 TEST_P(RepairCodeTest, WritesAndDeletionsCauseNoAlarmAndIdleMembersListNothing) {
   nodes_[1].drive.latency = 20ms;
   for (int index = 0; index < 200; ++index) {

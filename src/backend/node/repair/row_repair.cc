@@ -1,16 +1,25 @@
 #include "backend/node/repair/row_repair.h"
 
 #include "backend/client/unit_requests.h"
+#include "base/probe.h"
 
 namespace twinblk::stripe {
 namespace {
 
 constexpr Duration kPageTimeout = std::chrono::seconds(10);
 
+// The page that stands for an undecodable one. It is a stored format, and no guest knows the id.
+Buffer make_lost_page(const StripeId& stripe_id) {
+  Buffer page = Buffer::allocate_zeroed(kBlockSize);
+  const std::string text = fmt::format("TKBLOST {:x}", stripe_id.writer_id);
+  std::ranges::copy(std::as_bytes(std::span(text)), page.get_mutable_bytes().begin());
+  return page;
+}
+
 // Returns the readable pages of the row, at most one for each unit index.
 Future<Result<std::vector<SourceUnit>>> fetch_row(ServerContext& context,
-                                                  const RebuildRequest& request,
-                                                  std::uint32_t row) {
+                                                  const RebuildRequest& request, std::uint32_t row,
+                                                  const Buffer& lost_page) {
   std::vector<Future<Result<Message<proto::ReadUnitResponse>>>> calls;
   for (const UnitLocation& source : request.sources) {
     auto read = make_unit_request<proto::ReadUnitRequest>(request.unit.stripe_id, source);
@@ -29,9 +38,11 @@ Future<Result<std::vector<SourceUnit>>> fetch_row(ServerContext& context,
     }
     CO_RETURN_IF_ERROR(response);
     const std::uint32_t unit_index = request.sources[index].unit_index;
-    if (get_total_size(response->payload) == kBlockSize &&
+    Buffer page = concatenate_buffers(response->payload);
+    if (page.get_size() == kBlockSize &&
+        !std::ranges::equal(page.get_bytes(), lost_page.get_bytes()) &&
         std::ranges::count(pages, unit_index, &SourceUnit::unit_index) == 0) {
-      pages.push_back({unit_index, concatenate_buffers(response->payload)});
+      pages.push_back({unit_index, std::move(page)});
     }
   }
   co_return std::move(pages);
@@ -53,24 +64,41 @@ Buffer decode_consistent_pages(ErasureCode code, std::span<const SourceUnit> pag
   return decode_unit(code, sources, unit_index);
 }
 
+// Returns an empty buffer if the row is undecodable and `pages` has no copy of the unit's page.
+Buffer decode_row(ErasureCode code, const std::vector<SourceUnit>& pages,
+                  std::uint32_t unit_index) {
+  Buffer page = decode_consistent_pages(code, pages, unit_index);
+  for (std::ptrdiff_t index = 0; page.is_empty() && index < std::ssize(pages); ++index) {
+    std::vector<SourceUnit> other_pages = pages;
+    other_pages.erase(other_pages.begin() + index);
+    page = decode_consistent_pages(code, other_pages, unit_index);
+  }
+  const auto copy = std::ranges::find(pages, unit_index, &SourceUnit::unit_index);
+  return page.is_empty() && copy != pages.end() ? copy->pages : page;
+}
+
 }  // namespace
 
 Future<Result<BlockData>> decode_unit_by_rows(ServerContext& context, RebuildRequest request) {
   const UnitDescriptor& unit = request.unit;
+  const Buffer lost_page = make_lost_page(unit.stripe_id);
   BufferList unit_pages;
+  std::uint32_t lost_count = 0;
   for (std::uint32_t row = 0; row < unit.unit_page_count; ++row) {
-    const Result<std::vector<SourceUnit>> pages = co_await fetch_row(context, request, row);
+    const Result<std::vector<SourceUnit>> pages =
+        co_await fetch_row(context, request, row, lost_page);
     CO_RETURN_IF_ERROR(pages);
-    Buffer page = decode_consistent_pages(request.code, *pages, unit.unit_index);
-    for (std::ptrdiff_t index = 0; page.is_empty() && index < std::ssize(*pages); ++index) {
-      std::vector<SourceUnit> other_pages = *pages;
-      other_pages.erase(other_pages.begin() + index);
-      page = decode_consistent_pages(request.code, other_pages, unit.unit_index);
-    }
+    Buffer page = decode_row(request.code, *pages, unit.unit_index);
     if (page.is_empty()) {
-      co_return make_error(ErrorCode::kCorruption, "row={} has too few intact pages", row);
+      COUNT_PROBE("repair.row_lost");
+      ++lost_count;
+      page = lost_page;
     }
     unit_pages.push_back(std::move(page));
+  }
+  if (lost_count == unit.unit_page_count) {
+    co_return make_error(ErrorCode::kCorruption, "each of row_count={} has too few intact pages",
+                         lost_count);
   }
   co_return BlockData::from_bytes(concatenate_buffers(unit_pages));
 }

@@ -5,8 +5,9 @@
 namespace twinblk::stripe {
 
 // Computes each page of a unit from the same row of `request.sources`, which may all be damaged.
-// A row may have unreadable pages, and one wrong page if two others are redundant. The caller
-// verifies the result against the damaged unit's digest.
+// A row may have unreadable pages, and one wrong page if two others are redundant. A row with more
+// damage yields a marker, which fails a reader's checksum and which later calls treat as
+// unreadable. The result is unverified. Fails with kCorruption if no row is decodable.
 Future<Result<BlockData>> decode_unit_by_rows(ServerContext& context, RebuildRequest request);
 
 }  // namespace twinblk::stripe

@@ -164,6 +164,7 @@ Future<Status> rebuild_unit(ServerContext& context, DriveStore& drive, RebuildRe
     co_return Status();
   }
   CO_RETURN_IF_ERROR(data);
+  request.unit.is_damaged = request.decodes_by_rows;
   Future<Status> write = drive.write_unit(request.unit, {data->bytes}, data->checksums,
                                           SpaceClass::kRepair, context.loop.get_time() + tag.slack);
   const Status status = co_await write;

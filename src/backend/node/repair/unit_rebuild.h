@@ -13,7 +13,7 @@ struct RebuildRequest {
   std::vector<UnitLocation> sources;  // In order of preference.
   // An outgoing member erases its unit afterwards, so the new one is read back (B11).
   bool verifies_result = false;
-  // The drive's unit is damaged, and so are some of the sources.
+  // Too few sources are intact, so damaged ones take part and the result is unverified.
   bool decodes_by_rows = false;
 };
 

@@ -142,7 +142,6 @@ void DeviceStore::fill_status(proto::DriveStatus& status) {
 Future<Status> DeviceStore::write_unit(UnitDescriptor unit, BufferList pages,
                                        BlockChecksums checksums, SpaceClass space_class,
                                        TimePoint deadline) {
-  unit.is_damaged = false;
   if (Status status = verify_pages(unit, unit.unit_page_count, pages, checksums); !status.is_ok()) {
     return Future<Status>::make_ready(std::move(status));
   }
@@ -211,7 +210,10 @@ Future<Status> DeviceStore::store_unit(StoredUnit unit, BufferList pages, SpaceC
   }
   CO_RETURN_IF_ERROR(get_failure());
   if (const std::optional<StoredUnit> stored = get_index().find_unit(stripe_id)) {
-    if (stored->digest != unit.digest) {
+    const bool replaces_unverified_unit = stored->descriptor.is_damaged &&
+                                          stored->digest == kUnknownUnitDigest &&
+                                          !unit.descriptor.is_damaged;
+    if (stored->digest != unit.digest && !replaces_unverified_unit) {
       co_return make_error(ErrorCode::kAlreadyExists,
                            "the drive has unit_index={} of stripe_id={}, which differs from the "
                            "written unit_index={}",
@@ -220,11 +222,20 @@ Future<Status> DeviceStore::store_unit(StoredUnit unit, BufferList pages, SpaceC
     if (!stored->descriptor.is_damaged) {
       co_return Status();
     }
+    unit.descriptor.is_damaged = false;
+  } else if (unit.descriptor.is_damaged) {
+    unit.digest = kUnknownUnitDigest;
   }
   CO_RETURN_IF_ERROR(allocate_unit(unit, space_class));
   pending_units_.insert(stripe_id);
   Status status = co_await write_extents(unit.extents, std::move(pages), deadline);
-  status = co_await commit_unit(std::move(unit), status);
+  status = co_await commit_unit(unit, status);
+  if (status.is_ok() && unit.descriptor.is_damaged) {
+    // Without a later frame, a restart would delete the unit as torn.
+    std::string operation;
+    encode_unit_damage(unit, /*is_damaged=*/true, operation);
+    status = co_await committer_->commit_operations(std::move(operation));
+  }
   pending_units_.erase(stripe_id);
   unit_completed_.notify_all();
   co_return status;

@@ -23,6 +23,8 @@ inline constexpr std::uint64_t kMaxFramePayloadBytes = 16 * kMiB;
 // Covers a unit's identity and the XXH3 checksums of its pages, so it detects stale and misdirected
 // pages too.
 std::uint32_t compute_unit_digest(const UnitDescriptor& unit, const BlockChecksums& checksums);
+// The digest of a damaged unit that was decoded from damaged sources.
+inline constexpr std::uint32_t kUnknownUnitDigest = 0;
 
 struct DriveSuperblock {
   DriveId drive_id{};

@@ -1,7 +1,6 @@
 // Corrupt pages, unreadable sectors and power losses during writes.
 
 #include "server_fixture.h"
-#include "support/checkers/targets/target_check.h"
 
 namespace twinblk::stripe::testing {
 namespace {
@@ -180,8 +179,21 @@ TEST_F(DamagedDriveTest, UnreadableSectorOfTheOnlySourceCostsOneBlock) {
   EXPECT_THAT(read_on_new_host({1, 2}), ElementsAre(8, 9));
   EXPECT_EQ(get_read_code({0, 1}), ErrorCode::kCorruption);
   EXPECT_EQ(get_health(), RedundancyLevel::kCritical);
-  expect_at_most("uncopied_readable_block_count", find_stamp(1, 8).empty() ? 1 : 0, 0,
-                 ExpectedFailure{.regression_limit = 1});
+  EXPECT_EQ(find_stamp(1, 8).size(), 1U);
+
+  restart_running_servers(CrashMode::kPowerLoss);
+  get_simulator().run_for(3s);
+  empty_drives({0});
+  get_simulator().run_for(3s);
+  abandon_nodes({"storage0"});
+  get_simulator().run_for(10s);
+  EXPECT_THAT(read_on_new_host({1, 2}), ElementsAre(8, 9));
+  EXPECT_EQ(get_read_code({0, 1}), ErrorCode::kCorruption);
+  EXPECT_EQ(get_health(), RedundancyLevel::kCritical);
+
+  write_blocks({0, 1}, 10);
+  expect_completion(holder_->get_volume().collect_before_release(), 20s);
+  expect_recovery({10, 8, 9});
 }
 
 TEST_F(DamagedDriveTest, SectorThatNoWriteRepairsIsNotCritical) {
