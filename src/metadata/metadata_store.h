@@ -65,6 +65,7 @@ class MetadataStore {
   virtual Future<Result<KeyValueList>> wait_for_changes(std::string prefix, Revision revision) = 0;
   // Describes each member that is unreachable, does not vote or is not configured, and each alarm.
   virtual Future<std::vector<Status>> list_member_errors() { co_return std::vector<Status>(); }
+  virtual bool has_member(std::string_view /*name*/) const { return false; }
   // Returns the time until the certificate of each reachable member expires.
   virtual Future<std::map<std::string, std::chrono::seconds>> list_certificate_lifetimes() {
     co_return std::map<std::string, std::chrono::seconds>();

@@ -1,6 +1,8 @@
 #include "app/cli/transfer_commands.h"
 
-#include <random>
+#include <sys/utsname.h>
+
+#include <filesystem>
 
 #include "app/cli/commands.h"
 #include "app/transfer/cluster_snapshot.h"
@@ -30,48 +32,44 @@ Status import_volume(const Invocation& invocation, ImageArguments& arguments) {
       fmt::format("Imported {} ({}).\n", volume.name(), format_size(volume.size_bytes())));
 }
 
-// Returns the volume's size.
-Result<std::uint64_t> write_image(TransferSession& session, const std::string& snapshot_name,
-                                  const ImageArguments& arguments) {
-  const auto snapshot = open_cluster_snapshot(session, snapshot_name, arguments.target.host);
-  RETURN_IF_ERROR(snapshot);
-  const std::uint64_t size_bytes = (*snapshot)->get_description().size_bytes();
-  RETURN_IF_ERROR(
-      create_disk_image(arguments.path, arguments.format, size_bytes, [&](DiskImage& image) {
-        return export_snapshot(**snapshot, image, show_progress("exporting " + snapshot_name));
-      }));
-  return size_bytes;
-}
-
-Result<std::uint64_t> write_current_image(TransferSession& session, const std::string& volume_name,
-                                          const ImageArguments& arguments) {
-  const std::string snapshot_name =
-      fmt::format("{}@export-{:08x}", volume_name, std::random_device()());
-  CreateSnapshotsRequest creation;
-  creation.add_names(snapshot_name);
-  RETURN_IF_ERROR(session.call_manager<CreateSnapshotsResponse>(creation));
-  Result<std::uint64_t> size_bytes = write_image(session, snapshot_name, arguments);
-  DeleteSnapshotRequest deletion;
-  deletion.set_name(snapshot_name);
-  if (const auto response = session.call_manager<DeleteSnapshotResponse>(deletion);
-      !response.is_ok()) {
-    fmt::print(stderr, "twinblk: run `twinblk snapshot delete {}`, which failed: {}\n",
-               snapshot_name, response.get_status());
-  }
-  return size_bytes;
+// Equal for all attempts to export to `path` on this machine.
+std::string make_export_snapshot_prefix(const std::string& path) {
+  constexpr std::size_t kDigitCount = 16;
+  utsname machine{};
+  uname(&machine);
+  std::error_code error;
+  const std::string destination =
+      fmt::format("{}:{}", machine.nodename,
+                  std::filesystem::absolute(path, error).lexically_normal().native());
+  return fmt::format(
+      "export-{}-", backup::RepositoryKey("export").compute_id(destination).substr(0, kDigitCount));
 }
 
 Status export_volume(const Invocation& invocation, ImageArguments& arguments) {
   const auto session = open_transfer_session(invocation);
   RETURN_IF_ERROR(session);
   const std::string& name = arguments.target.volume.name();
-  const Result<std::uint64_t> size_bytes = name.find('@') == std::string::npos
-                                               ? write_current_image(**session, name, arguments)
-                                               : write_image(**session, name, arguments);
-  RETURN_IF_ERROR(size_bytes);
+  std::uint64_t size_bytes = 0;
+  const auto write_image = [&](int descriptor, const std::string& snapshot_name) -> Status {
+    const auto snapshot = open_cluster_snapshot(**session, snapshot_name, arguments.target.host);
+    RETURN_IF_ERROR(snapshot);
+    size_bytes = (*snapshot)->get_description().size_bytes();
+    return write_image_file(
+        descriptor, arguments.path, arguments.format, size_bytes, [&](DiskImage& image) {
+          return export_snapshot(**snapshot, image, show_progress("exporting " + name));
+        });
+  };
+  // The file appears last, so a kill at any earlier time leaves a command that can be repeated.
+  RETURN_IF_ERROR(create_output_file(arguments.path, [&](int descriptor) {
+    if (name.find('@') != std::string::npos) {
+      return write_image(descriptor, name);
+    }
+    return use_temporary_snapshot(**session, name, make_export_snapshot_prefix(arguments.path),
+                                  std::bind_front(write_image, descriptor));
+  }));
   return print_result(
-      invocation, {{"name", name}, {"size_bytes", *size_bytes}},
-      fmt::format("Exported {} ({}) to {}.\n", name, format_size(*size_bytes), arguments.path));
+      invocation, {{"name", name}, {"size_bytes", size_bytes}},
+      fmt::format("Exported {} ({}) to {}.\n", name, format_size(size_bytes), arguments.path));
 }
 
 std::pair<Command, StagingOptions*> add_image_command(

@@ -1,5 +1,6 @@
 #include "app/transfer/cluster_snapshot.h"
 
+#include <random>
 #include <tuple>
 
 namespace twinblk {
@@ -85,6 +86,12 @@ class ClusterSnapshot final : public backup::SnapshotSource {
   TransferClient client_;
 };
 
+Status delete_snapshot(TransferSession& session, const std::string& name) {
+  api::DeleteSnapshotRequest request;
+  request.set_name(name);
+  return session.call_manager<api::DeleteSnapshotResponse>(request).get_status();
+}
+
 }  // namespace
 
 Result<std::unique_ptr<backup::SnapshotSource>> open_cluster_snapshot(TransferSession& session,
@@ -99,6 +106,34 @@ Result<std::unique_ptr<backup::SnapshotSource>> open_cluster_snapshot(TransferSe
   request.set_id(std::stoull(snapshot->id(), nullptr, /*base=*/16));
   request.set_host(host);
   return std::make_unique<ClusterSnapshot>(session, *snapshot, request);
+}
+
+Status use_temporary_snapshot(TransferSession& session, const std::string& volume_name,
+                              const std::string& prefix,
+                              const std::function<Status(const std::string& name)>& use_snapshot) {
+  constexpr std::uint32_t kMaxAttemptCount = 16;
+  const std::string full_prefix = volume_name + "@" + prefix;
+  api::ListSnapshotsRequest query;
+  query.set_volume_name(volume_name);
+  query.set_page_token(full_prefix);
+  query.set_page_size(kMaxAttemptCount);
+  const auto page = session.call_manager<api::ListSnapshotsResponse>(query);
+  RETURN_IF_ERROR(page);
+  for (const api::Snapshot& snapshot : page->snapshots()) {
+    if (snapshot.name().starts_with(full_prefix)) {
+      RETURN_IF_ERROR(delete_snapshot(session, snapshot.name()));
+    }
+  }
+  const std::string name = fmt::format("{}{:08x}", full_prefix, std::random_device()());
+  api::CreateSnapshotsRequest creation;
+  creation.add_names(name);
+  RETURN_IF_ERROR(session.call_manager<api::CreateSnapshotsResponse>(creation));
+  Status status = use_snapshot(name);
+  if (const Status deletion = delete_snapshot(session, name); !deletion.is_ok()) {
+    fmt::print(stderr, "twinblk: run `twinblk snapshot delete {}`, which failed: {}\n", name,
+               deletion);
+  }
+  return status;
 }
 
 }  // namespace twinblk

@@ -10,4 +10,10 @@ Result<std::unique_ptr<backup::SnapshotSource>> open_cluster_snapshot(TransferSe
                                                                       const std::string& name,
                                                                       const std::string& host);
 
+// Takes a snapshot whose name starts with `prefix`, calls `use_snapshot` and deletes the snapshot.
+// It first deletes those with that prefix, which killed attempts have left.
+Status use_temporary_snapshot(TransferSession& session, const std::string& volume_name,
+                              const std::string& prefix,
+                              const std::function<Status(const std::string& name)>& use_snapshot);
+
 }  // namespace twinblk

@@ -180,22 +180,15 @@ Status format_qcow2_file(const std::string& path, std::uint64_t size_bytes) {
   return {};
 }
 
-Status write_image_file(int descriptor, const std::string& path, std::string_view format,
-                        std::uint64_t size_bytes,
-                        const std::function<Status(DiskImage&)>& write_contents) {
-  if (is_qcow2(path, format)) {
-    const std::string descriptor_path = fmt::format("/proc/{}/fd/{}", getpid(), descriptor);
-    RETURN_IF_ERROR(format_qcow2_file(descriptor_path, size_bytes));
-    Qcow2Image image(descriptor_path);
-    RETURN_IF_ERROR(image.start_server(/*is_writable=*/true));
-    RETURN_IF_ERROR(write_contents(image));
-    return image.flush_and_disconnect();
+void remove_files_with_prefix(const std::filesystem::path& prefix) {
+  // A directory that cannot be listed may still accept the new file.
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(prefix.parent_path() / ".", error), end;
+       entry != end; entry.increment(error)) {
+    if (entry->path().filename().native().starts_with(prefix.filename().native())) {
+      unlink(entry->path().c_str());
+    }
   }
-  if (ftruncate(descriptor, static_cast<off_t>(size_bytes)) != 0) {
-    return make_file_error("resize", path);
-  }
-  RawImage image(path, FileDescriptor(fcntl(descriptor, F_DUPFD_CLOEXEC, 0)), size_bytes);
-  return write_contents(image);
 }
 
 }  // namespace
@@ -217,19 +210,39 @@ Result<std::unique_ptr<DiskImage>> open_disk_image(const std::string& path,
   return image;
 }
 
-Status create_disk_image(const std::string& path, std::string_view format, std::uint64_t size_bytes,
-                         const std::function<Status(DiskImage&)>& write_contents) {
+Status write_image_file(int descriptor, const std::string& path, std::string_view format,
+                        std::uint64_t size_bytes,
+                        const std::function<Status(DiskImage&)>& write_contents) {
+  if (is_qcow2(path, format)) {
+    const std::string descriptor_path = fmt::format("/proc/{}/fd/{}", getpid(), descriptor);
+    RETURN_IF_ERROR(format_qcow2_file(descriptor_path, size_bytes));
+    Qcow2Image image(descriptor_path);
+    RETURN_IF_ERROR(image.start_server(/*is_writable=*/true));
+    RETURN_IF_ERROR(write_contents(image));
+    return image.flush_and_disconnect();
+  }
+  if (ftruncate(descriptor, static_cast<off_t>(size_bytes)) != 0) {
+    return make_file_error("resize", path);
+  }
+  RawImage image(path, FileDescriptor(fcntl(descriptor, F_DUPFD_CLOEXEC, 0)), size_bytes);
+  return write_contents(image);
+}
+
+Status create_output_file(const std::string& path,
+                          const std::function<Status(int descriptor)>& write_contents) {
   if (std::filesystem::exists(std::filesystem::symlink_status(path))) {
     return make_error(ErrorCode::kAlreadyExists,
                       "{} already exists; remove it or choose another file", path);
   }
   // The directory is the user's, so no fixed name is free.
-  std::string temporary_path = path + ".tmp-XXXXXX";
+  const std::string temporary_prefix = path + ".twinblk-incomplete-";
+  remove_files_with_prefix(temporary_prefix);
+  std::string temporary_path = temporary_prefix + "XXXXXX";
   const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
   if (!file.is_valid()) {
     return make_file_error("create", path);
   }
-  Status status = write_image_file(file.get(), path, format, size_bytes, write_contents);
+  Status status = write_contents(file.get());
   // Unlike rename(), link() replaces no file. NFS has no RENAME_NOREPLACE, and FAT no links.
   if (status.is_ok() && (fsync(file.get()) != 0 ||
                          (renameat2(AT_FDCWD, temporary_path.c_str(), AT_FDCWD, path.c_str(),

@@ -26,8 +26,15 @@ class DiskImage {
 Result<std::unique_ptr<DiskImage>> open_disk_image(const std::string& path,
                                                    std::string_view format);
 
-// Lets `write_contents` fill an image of zeroes, which appears at `path` once it is durable.
-Status create_disk_image(const std::string& path, std::string_view format, std::uint64_t size_bytes,
-                         const std::function<Status(DiskImage&)>& write_contents);
+// Formats the empty file `descriptor` as an image of zeroes, and lets `write_contents` fill it.
+// `path` is the file's final name.
+Status write_image_file(int descriptor, const std::string& path, std::string_view format,
+                        std::uint64_t size_bytes,
+                        const std::function<Status(DiskImage&)>& write_contents);
+
+// Lets `write_contents` fill an empty file, which appears at `path` once it is durable. It replaces
+// no file, and removes the temporary files of earlier attempts, which fail if they still run.
+Status create_output_file(const std::string& path,
+                          const std::function<Status(int descriptor)>& write_contents);
 
 }  // namespace twinblk

@@ -1,5 +1,6 @@
 #include "manager/etcd/etcd_store.h"
 
+#include <algorithm>
 #include <chrono>
 #include <map>
 #include <utility>
@@ -166,6 +167,10 @@ class EtcdStore final : public MetadataStore {
   }
 
   Future<std::vector<Status>> list_member_errors() override { return maintenance_.list_errors(); }
+
+  bool has_member(std::string_view name) const override {
+    return std::ranges::find(members_, name, &Endpoint::name) != members_.end();
+  }
 
   // An existing connection would show the certificate from before a rotation.
   Future<std::map<std::string, std::chrono::seconds>> list_certificate_lifetimes() override {

@@ -35,6 +35,18 @@ admin::v1::Revocations describe_revocations(const proto::RevocationRecord& recor
   return revocations;
 }
 
+Status require_revocable_name(const ManagerContext& context, const std::string& name) {
+  const proto::NodeRecord* node = context.cache.find_node(name);
+  const bool is_manager = node != nullptr && node->role() == proto::NODE_ROLE_MANAGER;
+  if (is_manager || context.store.has_member(name)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} is {}, whose certificate etcd accepts too; replace the certificate "
+                      "authority to lock it out",
+                      name, is_manager ? "a manager" : "an etcd member");
+  }
+  return {};
+}
+
 }  // namespace
 
 Future<Status> update_node_revocation(Operation& operation, const proto::NodeRecord& node) {
@@ -59,12 +71,8 @@ Future<Result<admin::v1::Revocations>> try_update_revocation(
   CO_RETURN_IF_ERROR(validate_name("certificate", request.name()));
   Result<proto::RevocationRecord> record = co_await read_revocations(operation);
   CO_RETURN_IF_ERROR(record);
-  if (const proto::NodeRecord* node = operation.context.cache.find_node(request.name());
-      request.is_revoked() && node != nullptr && node->role() == proto::NODE_ROLE_MANAGER) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "{} is a manager, whose certificate etcd accepts too; replace the "
-                         "certificate authority to lock it out",
-                         request.name());
+  if (request.is_revoked()) {
+    CO_RETURN_IF_ERROR(require_revocable_name(operation.context, request.name()));
   }
   const auto update = request.is_revoked() ? add_revocation : erase_revocation;
   if (update(*record, request.name(), /*is_only_removed=*/false)) {

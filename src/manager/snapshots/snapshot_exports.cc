@@ -70,6 +70,43 @@ Future<Result<ExportRecord>> activate_export(Operation& operation, ExportRecord 
   co_return co_await operation.context.records.write_record(key, std::move(record));
 }
 
+// Describes how `existing` differs from `requested`, which has the same host and name.
+std::string describe_conflict(const MetadataCache& cache, const ExportRecord& existing,
+                              const ExportRecord& requested) {
+  if (existing.snapshot().id() == requested.snapshot().id()) {
+    return "with another --since";
+  }
+  const proto::VolumeRecord* volume = cache.find_volume(existing.snapshot().volume_id());
+  if (volume != nullptr && volume->deletion_phase() == proto::VolumeRecord::NOT_DELETED &&
+      volume->name() != existing.volume_name()) {
+    return "as a snapshot of the volume that is now named " + volume->name();
+  }
+  return "as a deleted snapshot of that name";
+}
+
+// An export keeps its name when its volume is renamed, so a detach by the new name would miss it.
+Future<Status> refuse_export_with_former_name(ManagerContext& context,
+                                              const api::DetachSnapshotRequest& request) {
+  const Result<proto::SnapshotRecord> snapshot = co_await find_snapshot(context, request.name());
+  if (snapshot.get_status().get_code() == ErrorCode::kNotFound) {
+    co_return Status();
+  }
+  CO_RETURN_IF_ERROR(snapshot);
+  const Status status = co_await context.cache.synchronize();
+  CO_RETURN_IF_ERROR(status);
+  for (const ExportRecord& record :
+       list_cached_records<ExportRecord>(context, make_snapshot_export_key(request.host(), ""))) {
+    if (!record.is_transfer() && record.snapshot().id() == snapshot->id() &&
+        get_export_name(record) != request.name()) {
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "{0} is attached to {1} under its former name; run `twinblk snapshot "
+                           "detach {2} --host {1}`",
+                           request.name(), request.host(), get_export_name(record));
+    }
+  }
+  co_return Status();
+}
+
 }  // namespace
 
 Endpoint get_export_endpoint(const ManagerContext& context, const ExportRecord& record) {
@@ -117,13 +154,12 @@ Future<Result<proto::SyncSnapshotExportsResponse>> start_snapshot_export(Operati
     record = co_await insert_export(operation, requested);
     CO_RETURN_IF_ERROR(record);
   }
-  const bool has_same_snapshot = record->snapshot().id() == requested.snapshot().id();
-  if (!has_same_snapshot || record->base().id() != requested.base().id()) {
+  if (record->snapshot().id() != requested.snapshot().id() ||
+      record->base().id() != requested.base().id()) {
     co_return make_error(
         ErrorCode::kAlreadyExists,
         "{0} is attached to {1} {2}; run `twinblk snapshot detach {0} --host {1}` first", name,
-        requested.host(),
-        has_same_snapshot ? "with another --since" : "as a deleted snapshot of that name");
+        requested.host(), describe_conflict(operation.context.cache, *record, requested));
   }
   if (record->state() == ExportRecord::STARTING) {
     record = co_await activate_export(operation, *record);
@@ -201,6 +237,8 @@ Future<Result<api::DetachSnapshotResponse>> try_detach_snapshot(
   api::DetachSnapshotResponse response;
   response.set_was_present(export_id != 0);
   if (export_id == 0) {
+    const Status status = co_await refuse_export_with_former_name(context, request);
+    CO_RETURN_IF_ERROR(status);
     co_return std::move(response);
   }
   if (record->id() == export_id) {

@@ -62,9 +62,22 @@ Future<Status> commit_schedule_change(Operation& operation, std::uint64_t volume
   co_return co_await commit_volume(operation, *view, std::move(transaction));
 }
 
-// Oldest first.
+std::time_t get_unix_time() {
+  return std::chrono::system_clock::to_time_t(std::chrono::system_clock::now());
+}
+
+std::time_t get_interval_start(const Schedule& schedule, std::time_t time) {
+  return time - time % static_cast<std::time_t>(schedule.interval_seconds());
+}
+
+std::string make_scheduled_name(const Schedule& schedule, std::time_t time) {
+  return fmt::format("{}-{:%Y%m%dT%H%M%S}Z", schedule.name(), fmt::gmtime(time));
+}
+
+// Oldest first. It omits the names of times after `now`, as a wrong clock leaves them: they would
+// suspend the schedule, and displace newer snapshots from the retention.
 std::vector<std::string> list_scheduled_snapshots(const ManagerContext& context,
-                                                  const Schedule& schedule) {
+                                                  const Schedule& schedule, std::time_t now) {
   const std::string prefix = make_snapshot_key(schedule.volume_id(), schedule.name());
   const auto matches_pattern = [](char character, char pattern) {
     return pattern == '0' ? absl::ascii_isdigit(static_cast<unsigned char>(character))
@@ -77,12 +90,12 @@ std::vector<std::string> list_scheduled_snapshots(const ManagerContext& context,
       names.push_back(schedule.name() + suffix);
     }
   }
+  names.erase(std::ranges::upper_bound(names, make_scheduled_name(schedule, now)), names.end());
   return names;
 }
 
 // Creates or deletes one snapshot. Returns false if neither is due.
-Future<Result<bool>> run_step(Operation& operation, const Schedule& schedule,
-                              const std::string& due_name) {
+Future<Result<bool>> run_step(Operation& operation, const Schedule& schedule) {
   ManagerContext& context = operation.context;
   const Status status = co_await context.cache.synchronize();
   CO_RETURN_IF_ERROR(status);
@@ -99,8 +112,11 @@ Future<Result<bool>> run_step(Operation& operation, const Schedule& schedule,
   binding.set_metadata_generation(context.store.get_history().generation.generation());
   binding.set_volume_id(volume->id());
   binding.set_next_volume_id(volume->id() + 1);
-  const std::vector<std::string> names = list_scheduled_snapshots(context, schedule);
-  // A manager whose clock is behind must not recreate a snapshot that the retention has deleted.
+  // The time is read after the synchronization, so that a delayed step does not recreate a snapshot
+  // that the retention has deleted.
+  const std::time_t now = get_unix_time();
+  const std::string due_name = make_scheduled_name(schedule, get_interval_start(schedule, now));
+  const std::vector<std::string> names = list_scheduled_snapshots(context, schedule, now);
   if (names.empty() || names.back() < due_name) {
     api::CreateSnapshotsRequest request;
     request.add_names(volume->name() + "@" + due_name);
@@ -153,7 +169,7 @@ class Scheduler {
   };
 
   void start_run_if_due(const KeyValue& entry) {
-    const std::time_t now = std::chrono::system_clock::to_time_t(std::chrono::system_clock::now());
+    const std::time_t now = get_unix_time();
     State& state = states_[entry.key];
     if (!state.run.is_ready() || (state.revision == entry.revision && now < state.next_time)) {
       return;
@@ -166,17 +182,14 @@ class Scheduler {
   }
 
   Future<> run_schedule(Schedule schedule, std::time_t now, State& state) {
-    const auto interval = static_cast<std::time_t>(schedule.interval_seconds());
-    const std::time_t start_time = now - now % interval;
-    const std::string due_name =
-        fmt::format("{}-{:%Y%m%dT%H%M%S}Z", schedule.name(), fmt::gmtime(start_time));
-    state.next_time = start_time + interval;
+    state.next_time =
+        get_interval_start(schedule, now) + static_cast<std::time_t>(schedule.interval_seconds());
     ++run_count_;
     Result<bool> has_changed = co_await erase_orphaned_schedule(schedule);
     if (has_changed.is_ok() && !*has_changed) {
       do {
         Operation operation(services_);
-        has_changed = co_await run_step(operation, schedule, due_name);
+        has_changed = co_await run_step(operation, schedule);
       } while (has_changed.is_ok() && *has_changed);
     }
     --run_count_;

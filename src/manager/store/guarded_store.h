@@ -34,6 +34,7 @@ class GuardedStore final : public MetadataStore {
   Future<std::vector<Status>> list_member_errors() override {
     return raw_store_.list_member_errors();
   }
+  bool has_member(std::string_view name) const override { return raw_store_.has_member(name); }
   Future<std::map<std::string, std::chrono::seconds>> list_certificate_lifetimes() override {
     return raw_store_.list_certificate_lifetimes();
   }

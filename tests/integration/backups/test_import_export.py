@@ -4,6 +4,7 @@ import os
 import random
 import shlex
 import shutil
+import signal
 from pathlib import Path
 
 import pytest
@@ -83,3 +84,23 @@ def test_failed_import_leaves_no_volume(
                                 "--host", "missing", expected_exit_code=1)
     assert "no host named missing" in result.stderr
     assert len(shared_cluster.run_json("volume", "list")) == volume_count
+
+
+def test_repeated_export_removes_what_a_killed_one_left(
+    volume: Volume, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    outputs = [tmp_path / "first.qcow2", tmp_path / "second.qcow2"]
+    wrapper = tmp_path / "qemu-img"
+    wrapper.write_text("#!/bin/sh\nkill -KILL $PPID\n")
+    wrapper.chmod(0o700)
+    with monkeypatch.context() as patch:
+        patch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
+        for output in outputs:
+            volume.cluster.run(
+                "volume", "export", volume.name, output, expected_exit_code=-signal.SIGKILL)
+
+    for output, expected_snapshot_count in zip(outputs, [1, 0]):
+        volume.cluster.run("volume", "export", volume.name, output)
+        snapshots = volume.cluster.run_json("snapshot", "list", volume.name)
+        assert len(snapshots) == expected_snapshot_count
+    assert set(tmp_path.iterdir()) == {*outputs, wrapper}

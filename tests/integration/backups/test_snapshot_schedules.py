@@ -38,3 +38,21 @@ def test_several_managers_keep_the_latest_scheduled_snapshots(
     volume.delete()
     cluster.create_volume(16 * MIB, "vm")
     assert cluster.run_json("schedule", "list") == []
+
+
+def test_snapshot_with_a_future_time_neither_stops_a_schedule_nor_counts_as_kept(
+    cluster: LocalCluster,
+) -> None:
+    future_name = "auto-29990101T000000Z"
+    cluster.create_volume(16 * MIB, "vm")
+    cluster.run("snapshot", "create", f"vm@{future_name}")
+    cluster.run("schedule", "set", "vm@auto", "--every", "1s", "--keep", 1)
+
+    def list_past_names() -> list[str]:
+        names = [entry["snapshot"] for entry in cluster.run_json("snapshot", "list", "vm")]
+        names.remove(future_name)
+        return names
+
+    wait_until(list_past_names, "the schedule takes a snapshot", timeout_seconds=60)
+    first_name = list_past_names()[0]
+    wait_until(lambda: list_past_names()[0] > first_name, "the schedule replaces that snapshot")

@@ -4,6 +4,8 @@ import os
 import signal
 from datetime import datetime, timedelta, timezone
 
+import pytest
+
 from local_cluster import MIB, LocalCluster, Volume, wait_until
 from nbd_client import verify_bytes, write_bytes
 
@@ -100,3 +102,26 @@ def test_usage_survives_a_restart_a_migration_and_a_detach(cluster: LocalCluster
     status = cluster.run_json("status")
     assert (status["provisioned_bytes"], status["used_bytes"]) == (64 * MIB, 6 * MIB)
     assert 6 * MIB < status["storage_allocated_bytes"] < status["storage_size_bytes"]
+
+
+@pytest.mark.parametrize("command", ["attach", "detach"])
+def test_snapshot_export_of_a_renamed_volume_is_named_in_errors(
+    shared_cluster: LocalCluster, command: str
+) -> None:
+    old_name, new_name = f"{command}-old", f"{command}-new"
+    shared_cluster.create_volume(MIB, old_name)
+    shared_cluster.run("snapshot", "create", f"{old_name}@a")
+    shared_cluster.run("snapshot", "attach", f"{old_name}@a", "--host", "host0")
+    shared_cluster.run("volume", "rename", old_name, new_name)
+    shared_cluster.create_volume(MIB, old_name)
+    shared_cluster.run("snapshot", "create", f"{old_name}@a")
+
+    name = old_name if command == "attach" else new_name
+    message = shared_cluster.run(
+        "snapshot", command, f"{name}@a", "--host", "host0", expected_exit_code=1).stderr
+
+    assert new_name in message and "deleted" not in message
+    assert f"`twinblk snapshot detach {old_name}@a --host host0`" in message
+    for name in (old_name, new_name):
+        shared_cluster.run("snapshot", "detach", f"{name}@a", "--host", "host0")
+    assert shared_cluster.run_json("snapshot", "show", f"{new_name}@a")["attached_hosts"] == []

@@ -67,6 +67,12 @@ def test_role_allows_only_its_commands(shared_cluster: LocalCluster, role: str) 
         assert is_allowed or f"has role={role}" in result.stderr
 
 
+def test_revocation_of_an_etcd_member_is_refused(shared_cluster: LocalCluster) -> None:
+    result = shared_cluster.run("certificate", "revoke", "etcd0", expected_exit_code=1)
+    assert "etcd0 is an etcd member" in result.stderr
+    assert shared_cluster.run_json("certificate", "list-revoked") == []
+
+
 def test_revocation_closes_connections_and_survives_restarts_and_a_restore(
     cluster: LocalCluster
 ) -> None:
