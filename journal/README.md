@@ -154,3 +154,12 @@ the fixes cost together, and how the fixes themselves went wrong.
 | [earlier-reproducers](decisions/earlier-reproducers.md) | Whether the bugs of commit 200f777 stay fixed on stripes |
 | [data-path-review](decisions/data-path-review.md) | The rewritten data path, read for defects and run under sanitizers |
 | [real-process-faults](decisions/real-process-faults.md) | Power loss, disk faults and partitions on one machine |
+
+## Measurements
+
+| Entry | Subject |
+|---|---|
+| [host-before-stripes](measurements/host-before-stripes.md) | Latency, isolation, overload, failover and migration with three replicas |
+| [fleet-before-stripes](measurements/fleet-before-stripes.md) | 2,400 real and simulated hosts with three replicas |
+| [first-stripe-runs](measurements/first-stripe-runs.md) | A full host, snapshots, images, backups and the drivers on stripes |
+| [read-cache](measurements/read-cache.md) | Miss ratios on traces, scans and CPU time |
