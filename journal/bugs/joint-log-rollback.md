@@ -95,6 +95,11 @@ and every machine has the bytes of a power loss.
 A tester (a model) then drained and removed the witness, which left the open fragment without one while health was `ok`. An owner now opens a new fragment
 when its witness is draining or missing and a partner could take over (`RemovedWitnessIsReplaced`).
 
+`node remove` first recognized a dependent volume only by the end that a waiting recovery stores. While both hosts of the log are down, no recovery runs, so the
+witness was removed without `--accept-rollback-risk`. The command now asks the copies of each fragment that the host witnesses, and needs the flag unless one
+answers from the process that stored the fragment (`WitnessIsNotRemovedWhileBothCopiesAreDown`). Requiring the flag of every witness would be simpler,
+but the third of three hosts could then never be removed without it.
+
 ## What remains
 
 Take two runs that are equal until images of both caches are taken. In the first, both hosts lose power at that moment. In the second, one more

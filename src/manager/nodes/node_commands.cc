@@ -11,6 +11,7 @@
 #include "manager/nodes/drain_progress.h"
 #include "manager/nodes/revocation_commands.h"
 #include "manager/nodes/storage_loss.h"
+#include "manager/status/fleet_survey.h"
 #include "metadata/lease/lease_transitions.h"
 #include "metadata/lease/witness_host.h"
 
@@ -135,12 +136,45 @@ bool has_volume_attached_elsewhere(const MetadataCache& cache, const std::string
   });
 }
 
-Status check_no_dependent_volume(const MetadataCache& cache, const std::string& host) {
+// True if a process that stored the fragment still runs, so that a recovery needs no witness.
+bool has_running_copy(const MetadataCache& cache, const FleetSurvey& survey,
+                      const proto::VolumeRecord& volume, const proto::Fragment& fragment) {
+  return std::ranges::any_of(fragment.copies(), [&](const proto::Copy& copy) {
+    const proto::NodeRecord* node = cache.find_node(copy.host());
+    const auto report =
+        node != nullptr ? survey.find({copy.host(), get_shard_index(*node, volume)}) : survey.end();
+    return report != survey.end() && report->second.is_ok() &&
+           report->second->incarnation() == copy.incarnation() &&
+           report->second->device_error().empty();
+  });
+}
+
+// Returns null unless `host` is the witness of the volume's open fragment.
+const proto::Fragment* find_witnessed_fragment(const proto::VolumeRecord& volume,
+                                               const std::string& host) {
+  const proto::Fragment* open = find_open_fragment(volume);
+  return open != nullptr && get_witness_host(*open) == host ? open : nullptr;
+}
+
+Future<FleetSurvey> survey_witnessed_volumes(ManagerContext& context, const std::string& host) {
+  std::set<ShardId> shards;
+  for (const auto& [volume_id, volume] : context.cache.get_volumes()) {
+    if (find_witnessed_fragment(volume, host) != nullptr) {
+      shards.merge(list_volume_shards(context.cache, volume));
+    }
+  }
+  return survey_shards(context, std::move(shards), 0);
+}
+
+// `survey` is the result of survey_witnessed_volumes().
+Status check_no_dependent_volume(const MetadataCache& cache, const FleetSurvey& survey,
+                                 const std::string& host) {
   std::set<std::uint64_t> volume_ids = cache.get_host_volume_ids(host);
   for (const auto& [volume_id, volume] : cache.get_volumes()) {
     // A recovery stores the observed end while it waits for the witness or the root.
-    const proto::Fragment* open = find_open_fragment(volume);
-    if (open != nullptr && open->has_observed_last_sequence() && get_witness_host(*open) == host) {
+    const proto::Fragment* open = find_witnessed_fragment(volume, host);
+    if (open != nullptr &&
+        (open->has_observed_last_sequence() || !has_running_copy(cache, survey, volume, *open))) {
       volume_ids.insert(volume.id());
     }
   }
@@ -239,7 +273,8 @@ Future<Result<admin::v1::Node>> try_remove_node(Operation& operation,
   Result<proto::NodeRecord> node = co_await read_current_node(context, request.name());
   CO_RETURN_IF_ERROR(node);
   if (!request.accept_rollback_risk() && !node->is_removed()) {
-    CO_RETURN_IF_ERROR(check_no_dependent_volume(context.cache, node->name()));
+    const FleetSurvey survey = co_await survey_witnessed_volumes(context, node->name());
+    CO_RETURN_IF_ERROR(check_no_dependent_volume(context.cache, survey, node->name()));
   }
   const bool was_draining = node->is_draining();
   Status status = co_await start_drain(operation, *node);

@@ -387,6 +387,22 @@ TEST_F(JointRollbackTest, RecoveryFromTwoCrashesWaitsUntilALostWitnessIsRemoved)
   EXPECT_EQ(*value, 2);
 }
 
+TEST_F(JointRollbackTest, WitnessIsNotRemovedWhileBothCopiesAreDown) {
+  should_lose_witness = false;
+  start_and_overwrite_after_snapshots();
+  simulator->run_for(25ms);
+  for (SimulatedNode* host : {owner, mirror, witness}) {
+    cluster->crash_node(*host, CrashMode::kPowerLoss);
+  }
+  admin::v1::RemoveNodeRequest removal;
+  removal.set_name(witness->name);
+  const auto refusal = run_operation(cluster->call_manager(&Manager::remove_node, removal, 10s));
+  EXPECT_EQ(refusal.get_status().get_code(), ErrorCode::kFailedPrecondition);
+  EXPECT_THAT(refusal.get_status().get_message(), testing::HasSubstr("--accept-rollback-risk"));
+  roll_back_both_hosts(/*should_restart_managers=*/true);
+  EXPECT_EQ(get_read_error(0), ErrorCode::kRefused);
+}
+
 // Every machine loses power, and the witness returns with an empty device.
 class LostWitnessRun final : public JointRollbackTest {
  public:
