@@ -67,14 +67,16 @@ void admit_members(Members& members) {
 }
 
 // An eviction that leaves a stopped member in sync would not let commits continue, and would make
-// the group depend on that member's return.
+// the group depend on that member's return. A destroyed member is evicted regardless, because a
+// restarted one would otherwise wait for it to catch up.
 void evict_members(Members& members) {
   const auto running_count = std::ranges::count_if(
       members, [](const Member& member) { return member.is_in_sync() && member.is_running(); });
   for (Member& member : members) {
     const bool is_failed = member.observation.is_suspended ||
                            (member.observation.is_abandoned && !member.is_running());
-    const auto required_count = member.observation.is_abandoned ? 1 : kMinInSyncRootReplicaCount;
+    const bool is_destroyed = member.observation.is_abandoned || member.observation.is_replaced;
+    const auto required_count = is_destroyed ? 1 : kMinInSyncRootReplicaCount;
     if (is_failed && (member.state == proto::GroupMember::JOINING ||
                       (member.is_in_sync() && running_count >= required_count))) {
       member.state = proto::GroupMember::EVICTED;

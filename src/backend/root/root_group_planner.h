@@ -29,6 +29,8 @@ struct RootMemberObservation {
   bool needs_replacement = false;
   // An operator has declared it destroyed, and accepts that the others may be rolled back.
   bool is_abandoned = false;
+  // Its server runs with a new drive instead. A failed or unmounted drive is not replaced.
+  bool is_replaced = false;
 };
 
 struct RootGroupEnvironment {

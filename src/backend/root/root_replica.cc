@@ -226,20 +226,28 @@ Future<> RootReplica::follow_version() {
   persisted_version_ = group_.version();
   if (state == proto::GroupMember::OUTGOING) {
     co_await hand_over_slots();
-  } else if (state != proto::GroupMember::IN_SYNC && state != proto::GroupMember::JOINING) {
-    co_return;
-  } else if (caught_up_session_id_ != session_id) {
-    co_await catch_up();
+    caught_up_session_id_ = session_id;
+  } else if (state == proto::GroupMember::IN_SYNC || state == proto::GroupMember::JOINING) {
+    if (caught_up_session_id_ != session_id) {
+      co_await catch_up();
+      caught_up_session_id_ = session_id;
+    }
+    co_await merge_active_members();
   }
-  caught_up_session_id_ = session_id;
+}
+
+std::vector<proto::RootReplicaAddress> RootReplica::list_other_members(
+    std::initializer_list<proto::GroupMember::State> states) const {
+  std::vector<proto::RootReplicaAddress> members = list_replicas(group_, states);
+  std::erase_if(members, [this](const proto::RootReplicaAddress& member) {
+    return DriveId{member.drive_id()} == drive_.get_drive_id();
+  });
+  return members;
 }
 
 Future<> RootReplica::catch_up() {
-  std::vector<proto::RootReplicaAddress> sources =
-      list_replicas(group_, {proto::GroupMember::IN_SYNC});
-  std::erase_if(sources, [this](const proto::RootReplicaAddress& source) {
-    return DriveId{source.drive_id()} == drive_.get_drive_id();
-  });
+  const std::vector<proto::RootReplicaAddress> sources =
+      list_other_members({proto::GroupMember::IN_SYNC});
   if (sources.empty()) {
     co_return;
   }
@@ -261,6 +269,19 @@ Future<> RootReplica::catch_up() {
   COUNT_PROBE("stripe_root.caught_up");
 }
 
+// If all in-sync members were rolled back together, a member that returns has the only current
+// roots. Each return changes the group's version.
+Future<> RootReplica::merge_active_members() {
+  std::vector<Future<bool>> merges;
+  for (const proto::RootReplicaAddress& source :
+       list_other_members({proto::GroupMember::IN_SYNC, proto::GroupMember::JOINING})) {
+    merges.push_back(merge_source(source));
+  }
+  for (Future<bool>& merge : merges) {
+    co_await merge;
+  }
+}
+
 Future<bool> RootReplica::merge_source(proto::RootReplicaAddress source) {
   Backoff backoff = kReplicaBackoff;
   bool was_authoritative = false;
@@ -269,11 +290,6 @@ Future<bool> RootReplica::merge_source(proto::RootReplicaAddress source) {
     const Result<proto::ListRootsResponse> page =
         co_await caller_.list_slots(source, after_volume_id);
     Status status = page.get_status();
-    // Only a rollback of this drive could make the absent one necessary, and an anchor shows that.
-    if (status.get_code() == ErrorCode::kNotFound && get_state() == proto::GroupMember::IN_SYNC) {
-      COUNT_PROBE("stripe_root.absent_source_skipped");
-      co_return false;
-    }
     if (status.is_ok()) {
       status = co_await merge_slots(page->slots());
     }

@@ -18,9 +18,8 @@ std::string make_slot_record_key(GroupId group_id, std::uint64_t volume_id);
 // drive's current session. So nothing that it acknowledged before a restart counts together with
 // what it acknowledges afterwards (B4).
 //
-// It is caught up after it has merged one authoritative replica, or all other in-sync ones that
-// their servers still have, under one version. Until then it stores updates, but its answers decide
-// nothing.
+// It is caught up after it has merged one authoritative replica, or all other in-sync ones, under
+// one version. Until then it stores updates, but its answers decide nothing.
 class RootReplica {
  public:
   // Loads the group's slots. The arguments' references outlive it.
@@ -47,6 +46,8 @@ class RootReplica {
   };
 
   const proto::GroupMember* find_own_member() const;
+  std::vector<proto::RootReplicaAddress> list_other_members(
+      std::initializer_list<proto::GroupMember::State> states) const;
   // UNSPECIFIED unless the group names the drive's current session.
   proto::GroupMember::State get_state() const;
   bool is_authoritative() const;
@@ -58,6 +59,7 @@ class RootReplica {
 
   Future<> follow_version();
   Future<> catch_up();
+  Future<> merge_active_members();
   // Returns whether the source was authoritative when the merge began.
   Future<bool> merge_source(proto::RootReplicaAddress source);
   Future<> hand_over_slots();

@@ -4,7 +4,10 @@
 #include <bit>
 #include <filesystem>
 #include <map>
+#include <set>
 #include <utility>
+
+#include "base/probe.h"
 
 namespace twinblk::stripe {
 namespace {
@@ -40,7 +43,8 @@ RootMemberObservation DriveView::observe_root_replica(const proto::StripeGroup& 
           .is_caught_up = status.is_caught_up(),
           .is_suspended = record.is_suspended(),
           .needs_replacement = needs_replacement(),
-          .is_abandoned = report == nullptr && (record.is_abandoned() || is_removed())};
+          .is_abandoned = report == nullptr && (record.is_abandoned() || is_removed()),
+          .is_replaced = is_replaced};
 }
 
 FleetView::FleetView(const GroupTable& table, const std::vector<ServerPoll>& servers,
@@ -65,6 +69,7 @@ FleetView::FleetView(const GroupTable& table, const std::vector<ServerPoll>& ser
   explain_missing_reports(servers);
   number_failure_domains();
   mark_provisional_drives(table);
+  mark_replaced_drives(servers);
   defer_provisional_drives(table);
 }
 
@@ -120,6 +125,7 @@ bool FleetView::mark_unmounted_drives(const std::string& node_name,
     const proto::Drive& record = drive.record;
     if (drive.server == nullptr && record.node_name() == node_name && !record.is_removed() &&
         !record.is_abandoned() && is_proper_ancestor(status.mount_point(), record.mount_point())) {
+      COUNT_PROBE("stripe_placement.unmounted_drive_found");
       drive.is_unmounted = has_unmounted_drive = true;
       warnings_.push_back(fmt::format(
           "storage node {0} has no file system mounted at {1:?}, so its new drive is not used; "
@@ -189,6 +195,29 @@ void FleetView::mark_provisional_drives(const GroupTable& table) {
     if (drive.is_new || (node.is_given_up && !node.may_return)) {
       drive.record.set_is_provisional(node.may_return);
     }
+  }
+}
+
+void FleetView::mark_replaced_drives(const std::vector<ServerPoll>& servers) {
+  std::vector<bool> has_new_drive(node_count_);
+  for (const DriveView& drive : drives_) {
+    if (drive.record.is_provisional() && drive.report != nullptr) {
+      has_new_drive[drive.node_index] = true;
+    }
+  }
+  // An absent drive may be one that cannot be loaded, or may have moved to a silent shard.
+  std::set<std::string_view> incomplete_node_names;
+  const auto is_unloaded = [](const DriveReport& report) { return report.status.id() == 0; };
+  for (const ServerPoll& server : servers) {
+    if (!server.error.is_ok() || std::ranges::any_of(server.drives, is_unloaded)) {
+      incomplete_node_names.insert(server.endpoint.name);
+    }
+  }
+  // A provisional drive vanishes when its predecessor returns.
+  for (DriveView& drive : drives_) {
+    drive.is_replaced = drive.is_absent && !drive.is_unmounted &&
+                        (has_new_drive[drive.node_index] || drive.record.is_provisional()) &&
+                        !incomplete_node_names.contains(drive.record.node_name());
   }
 }
 

@@ -23,6 +23,7 @@ struct DriveView {
   bool is_absent = false;               // Its shard answered without it.
   bool is_overdue = false;              // Lost for so long that it is replaced.
   bool is_unmounted = false;            // Its node has a new drive beneath its mount point.
+  bool is_replaced = false;             // Its node loads all its drives, and another one instead.
   // Of a provisional drive: another rack's are in use, so it joins no group yet.
   bool is_deferred = false;
   bool has_needed_predecessor = false;  // A lost drive of its node is not rebuilt yet.
@@ -80,6 +81,7 @@ class FleetView {
   void explain_missing_reports(const std::vector<ServerPoll>& servers);
   void number_failure_domains();
   void mark_provisional_drives(const GroupTable& table);
+  void mark_replaced_drives(const std::vector<ServerPoll>& servers);
   void defer_provisional_drives(const GroupTable& table);
 
   std::vector<DriveView> drives_;

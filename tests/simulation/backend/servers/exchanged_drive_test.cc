@@ -197,6 +197,34 @@ TEST_F(ExchangedDriveTest, AbsentDrivePassesItsNewerDataToAnOldImage) {
   expect_recovery({8, 8});
 }
 
+// Server 2 is evicted, so only servers 0 and 1 store the last root.
+TEST_F(ExchangedDriveTest, OldImageWaitsForAnUnreadableOrUnmountedCurrentDrive) {
+  for (const bool is_unmounted : {false, true}) {
+    SCOPED_TRACE(is_unmounted);
+    SetUp();
+    cluster_->stop_server(get_server(2));
+    write_blocks({0, 1}, 9);
+    stop_servers_and_restart_manager();
+    const Drives current_drives = copy_drives();
+    const std::string mount_point = get_server(1).mount_point;
+    if (is_unmounted) {
+      get_server(1).mount_point = "/";
+      empty_drives({1});
+    } else {
+      get_device(1).get_options().read_error_probability = 1;
+      cluster_->start_server(get_server(1));
+    }
+    exchange_drives({{0, old_images_.at(0)}, {2, current_drives.at(2)}});
+    EXPECT_EQ(take_new_lease(30s).get_code(), ErrorCode::kTimeout);
+    EXPECT_EQ(get_health(), RedundancyLevel::kCritical);
+
+    get_server(1).mount_point = mount_point;
+    get_device(1).get_options() = {};
+    exchange_drives({{1, current_drives.at(1)}});
+    expect_recovery({9, 8});
+  }
+}
+
 // The drive cannot tell this from a torn write, so it acts as a rollback of its last update.
 TEST_F(ExchangedDriveTest, CorruptEndOfOneDrivesLogLosesNothing) {
   write_blocks({0, 1}, 9);

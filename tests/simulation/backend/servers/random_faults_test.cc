@@ -476,7 +476,7 @@ TEST_P(RandomServerFaultsTest, ResultsMatchTheModelAndRedundancyReturns) {
         "repair.released_units_erased", "repair.unit_copied", "repair.unit_decoded",
         "stripe.hedged_read_won", "stripe_placement.unlisted_drive_added",
         "stripe_root.slots_handed_over", "stripe_sweep.units_deleted",
-        GetParam() ? "stripe_root.absent_source_skipped" : "drive.unit_damage_changed"}) {
+        GetParam() ? "stripe_placement.unmounted_drive_found" : "drive.unit_damage_changed"}) {
     EXPECT_GT(get_probe_counter(name), 0U) << name;
   }
 }
