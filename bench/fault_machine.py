@@ -1,4 +1,4 @@
-"""The daemons, recorded clients and process faults of one machine; docs/design/fault-tests.md."""
+"""The daemons, recorded clients and process faults of one machine; docs/design/testing.md."""
 
 import dataclasses
 import json

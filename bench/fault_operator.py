@@ -1,4 +1,4 @@
-"""Moves volumes at random, and logs the export that each move leaves (see fault-tests.md)."""
+"""Moves volumes at random, and logs the export that each move leaves (see testing.md)."""
 
 import pathlib
 import random

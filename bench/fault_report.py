@@ -1,4 +1,4 @@
-"""Checks one volume's histories against the operator's events; docs/design/fault-tests.md."""
+"""Checks one volume's histories against the operator's events; docs/design/testing.md."""
 
 import collections
 import dataclasses

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Runs a fleet with many nodes on each machine. docs/design/fleet-runs.md has the procedure."""
+"""Runs a fleet with many nodes on each machine. docs/design/testing.md has the procedure."""
 
 from __future__ import annotations
 

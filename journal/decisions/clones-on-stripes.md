@@ -3,7 +3,7 @@
 ## Problem
 
 On chunks an image was a copy: 2.1 to 2.4 s for 512 MiB, 11 s for an empty 8 TiB volume, and a new start after every lease change. A clone with 1%
-overwritten took its image's whole space. [The design](../../docs/design/clones.md) makes all three a referenced snapshot.
+overwritten took its image's whole space. [The design](../../docs/design/snapshots.md) makes all three a referenced snapshot.
 
 | `bench/image_boot.py`, one run on three busy cores | Chunks | Stripes |
 |---|---|---|

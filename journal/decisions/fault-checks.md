@@ -2,7 +2,7 @@
 
 The simulator runs the protocol code, but not the NBD sockets, io_uring, TLS, gRPC, etcd or the
 configuration files. This check therefore works from outside. It drives only the binary,
-and shares only the linearizability search with the simulator. `docs/design/fault-tests.md` has the commands.
+and shares only the linearizability search with the simulator. `docs/design/testing.md` has the commands.
 
 ## The checker
 

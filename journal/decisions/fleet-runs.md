@@ -1,6 +1,6 @@
 # What broke with 2,400 real hosts
 
-[fleet-runs.md](../../docs/design/fleet-runs.md) has the setup and the results. The simulator had passed at
+[fleet-runs.md](../measurements/fleet-before-stripes.md) has the setup and the results. The simulator had passed at
 this size, but there a connection costs no CPU time. Nearly everything below follows from that.
 
 ## The tooling

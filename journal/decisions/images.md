@@ -79,7 +79,7 @@ image never changes, so each partition now keeps the holes that any read has ret
 
 All hosts boot through the same blocks at the same time. In a volume's layout each 4 MiB is on three
 nodes, and every host prefers the same one. Images are therefore striped, and each host salts its
-choice of replica; [images.md](../../docs/guide/images.md#measurements) has the two together. Separately, by
+choice of replica; [images.md](../measurements/first-stripe-runs.md#images) has the two together. Separately, by
 counting, the salt gives at most 3 times the nodes and the stripes at most 64.
 
 Striping over the whole image would spread further, but a chunk takes a whole slot, so a thin image

@@ -81,7 +81,7 @@ compares the time that requests spend on the shards with the time outside them.
 
 ## Left open
 
-- A run of 120 s missed every rate target ([isolation.md](../../docs/design/isolation.md#overload)). The hypervisor withheld much of the CPU time, and
+- A run of 120 s missed every rate target ([isolation.md](../measurements/host-before-stripes.md#overload)). The hypervisor withheld much of the CPU time, and
   a closed loop of depth 8 beside it varied from 16,000 to 51,000 IOPS, so the paid rates probably did not fit throughout. That is not proven.
   In the same run the problem's load gave a p99 of 72 and 5,167 ms, and 83 and 68 ms with the old code in a later and faster phase.
 - On a machine with a load average above 100, where the problem's paid rates barely fit, its p99 is still 590 to 740 ms.

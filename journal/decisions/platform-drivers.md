@@ -52,7 +52,7 @@ some, which the specification allows, and scans the list for the name. That is t
 
 ## Times at 10 and 10,000 volumes
 
-The tables are in the [OpenStack](../../docs/guide/openstack.md#times) and [Kubernetes](../../docs/guide/kubernetes.md#times) guides. Only the lists and the snapshot scan
+The tables are in the [OpenStack](../measurements/first-stripe-runs.md#cinder) and [Kubernetes](../measurements/first-stripe-runs.md#csi) guides. Only the lists and the snapshot scan
 grow. `GetStatus`, behind the capacity reports, does not with detached volumes; 10,000 attached ones were not measured.
 
 ## Smaller findings

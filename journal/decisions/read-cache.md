@@ -179,7 +179,7 @@ the loss is zero. So a heavy writer still shrinks all reservations, by as much a
 ## CPU time
 
 Fills and updates first yielded every 32 blocks, which is 50 to 130 µs for scattered blocks, and
-concurrent tasks added up. They now take turns on one budget (`work_limiter.h`); docs/design/read-cache.md has
+concurrent tasks added up. They now take turns on one budget (`work_limiter.h`); journal/measurements/read-cache.md has
 the current figures. The first version, for a full 12 GiB cache with instant I/O, in three runs:
 
 | Operation on one scattered block | Time |

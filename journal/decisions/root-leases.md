@@ -1,7 +1,7 @@
 # Root leases, reverts, flattening and hidden volumes
 
 Snapshots and clones need commits to the root of a volume that is detached, refused or deleted, and only a lease holder
-commits. [The design page](../../docs/design/root-leases.md) has the result. The rejected options below were reasoned about,
+commits. [The design page](../../docs/design/snapshots.md) has the result. The rejected options below were reasoned about,
 not built.
 
 ## Who commits

@@ -36,7 +36,7 @@ lets a deletion reserve ids instead. `repository_test.cc` pauses each command be
 
 ## Measurements
 
-[The guide](../../docs/guide/volume-backups.md#measurements) has one set. An earlier one, with 400 MiB, caches of 512 instead of 256 MiB and a
+[The guide](../measurements/first-stripe-runs.md#backups) has one set. An earlier one, with 400 MiB, caches of 512 instead of 256 MiB and a
 quieter machine, took these seconds in three runs: import 1.09 to 1.12, the first backup 1.66 to 1.82, `list` 0.52 to 0.61, `verify` 0.74 to 0.79,
 restore 1.87 to 1.97, export 0.66 to 0.78. Without the key derivations, that is about 600 MB/s for a backup and 310 MB/s for a restore.
 The command used 1.7 s of CPU time in a restore of 3.7 s, on up to 18 threads, so it mostly waits for the cluster. One volume uses one shard and one back thread;

@@ -1,4 +1,4 @@
-// Records and checks the histories of NBD clients; docs/design/fault-tests.md.
+// Records and checks the histories of NBD clients; docs/design/testing.md.
 
 #include <CLI/CLI.hpp>
 #include <csignal>

@@ -1,5 +1,5 @@
 // Replays a block trace through LRU, ARC and the cache's index, and prints one line of ratios for
-// each cache size. bench/cache_traces.py runs it, and docs/design/read-cache.md explains the
+// each cache size. bench/cache_traces.py runs it, and journal/measurements/read-cache.md has the
 // columns.
 
 #include <absl/container/flat_hash_map.h>

@@ -12,7 +12,7 @@
 namespace twinblk {
 
 // What a lease holder commits besides the log's records: the managers' root changes, flattening,
-// and the collection before it releases the lease. docs/design/root-leases.md has the rules.
+// and the collection before it releases the lease. docs/design/snapshots.md has the rules.
 class RootSession {
  public:
   // The references outlive it, and so does the volume of `acquisition`. See FlattenJob for the

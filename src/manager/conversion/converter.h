@@ -1,6 +1,6 @@
 #pragma once
 
-// The managers' part of the conversion of released data; see docs/design/conversion.md.
+// The managers' part of the conversion of released data; see docs/design/stripes.md.
 
 #include <cstdint>
 #include <map>

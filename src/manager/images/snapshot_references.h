@@ -1,7 +1,7 @@
 #pragma once
 
-// The references with which images and clones keep a snapshot (B10). docs/design/clones.md has the
-// order of the steps.
+// The references with which images and clones keep a snapshot (B10). docs/design/snapshots.md has
+// the order of the steps.
 
 #include "manager/operation.h"
 #include "proto/image.pb.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-// The wrapped keys in the volumes' roots. docs/design/encryption.md has the rules.
+// The wrapped keys in the volumes' roots. docs/reference/formats/keys.md has the rules.
 
 #include <cstdint>
 #include <string>

@@ -1,6 +1,6 @@
 #pragma once
 
-// Changes of a volume's snapshots and references. docs/design/root-leases.md has the rules.
+// Changes of a volume's snapshots and references. docs/design/snapshots.md has the rules.
 
 #include <cstdint>
 

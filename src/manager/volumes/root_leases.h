@@ -1,6 +1,6 @@
 #pragma once
 
-// The choice of the host that commits to a volume's root; see docs/design/root-leases.md.
+// The choice of the host that commits to a volume's root; see docs/design/snapshots.md.
 
 #include <cstddef>
 

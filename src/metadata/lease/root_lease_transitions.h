@@ -1,6 +1,6 @@
 #pragma once
 
-// The rules for root leases and for the work that needs one; see docs/design/root-leases.md. As in
+// The rules for root leases and for the work that needs one; see docs/design/snapshots.md. As in
 // lease_transitions.h, these functions perform no I/O.
 
 #include <cstdint>

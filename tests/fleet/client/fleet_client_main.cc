@@ -1,4 +1,4 @@
-// The guests and the operator of bench/fleet.py; docs/design/fleet-runs.md. Both commands read a
+// The guests and the operator of bench/fleet.py; docs/design/testing.md. Both commands read a
 // JSON array on standard input, and print it with each element's outcome added.
 
 #include <CLI/CLI.hpp>

@@ -19,7 +19,7 @@ enum class DataLoss : std::uint8_t {
   kUnbounded,  // Any number of devices are wiped. Data may be lost, but must never be served stale.
 };
 
-// Injects a random mix of overlapping faults. docs/design/simulation.md describes the fault model.
+// Injects a random mix of overlapping faults. docs/design/testing.md describes the fault model.
 class FaultInjector {
  public:
   FaultInjector(Scenario& scenario, DataLoss data_loss, bool fills_cluster = false);
