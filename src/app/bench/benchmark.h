@@ -86,9 +86,10 @@ struct BenchmarkOptions {
   }
 };
 
-// The 30 volumes of the measured host, whose paid rates sum to 60,000, followed by 30 equal volumes
-// of group kOtherHosts if `include_other_hosts`.
-std::vector<BenchmarkVolume> make_full_host_volumes(bool include_other_hosts);
+// The 30 volumes of the measured host, whose paid rates sum to 60,000 * `paid_rate_scale`, followed
+// by 30 equal volumes of group kOtherHosts if `include_other_hosts`.
+std::vector<BenchmarkVolume> make_full_host_volumes(bool include_other_hosts,
+                                                    double paid_rate_scale = 1);
 
 // Describes existing exports as the measured group. For kFullHost, 30 URIs get the profile's paid
 // rates, and fewer URIs get the sums of those rates, assigned round-robin.

@@ -74,7 +74,8 @@ std::uint64_t choose_stride(std::uint64_t count) {
 
 }  // namespace
 
-std::vector<BenchmarkVolume> make_full_host_volumes(bool include_other_hosts) {
+std::vector<BenchmarkVolume> make_full_host_volumes(bool include_other_hosts,
+                                                    double paid_rate_scale) {
   std::vector<BenchmarkVolume> volumes;
   for (const VolumeGroup group : {VolumeGroup::kMeasured, VolumeGroup::kOtherHosts}) {
     if (group == VolumeGroup::kOtherHosts && !include_other_hosts) {
@@ -85,7 +86,8 @@ std::vector<BenchmarkVolume> make_full_host_volumes(bool include_other_hosts) {
         volumes.push_back({.name = fmt::format("bench-{:02}", volumes.size()),
                            .group = group,
                            .size_bytes = volume_class.size_bytes / kMiB * kMiB,
-                           .paid_iops = volume_class.paid_iops});
+                           .paid_iops = static_cast<std::uint64_t>(std::ceil(
+                               static_cast<double>(volume_class.paid_iops) * paid_rate_scale))});
       }
     }
   }

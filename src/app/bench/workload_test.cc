@@ -19,6 +19,7 @@ TEST(WorkloadTest, FullHostHasThirtyVolumesWithSpecifiedRates) {
   EXPECT_EQ(total_paid_iops, 60'000);
   EXPECT_EQ(volumes.front().paid_iops, 20'000);
   EXPECT_EQ(volumes.back().paid_iops, 500);
+  EXPECT_EQ(make_full_host_volumes(false, /*paid_rate_scale=*/2).back().paid_iops, 1000);
 }
 
 TEST(WorkloadTest, FullHostRequestsHaveSpecifiedMixAndPaidRate) {

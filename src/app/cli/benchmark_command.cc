@@ -38,9 +38,15 @@ void install_signal_handlers() {
   ::sigaction(SIGTERM, &action, nullptr);
 }
 
+// Rate control would treat load above the paid rates as unpaid.
+double get_paid_rate_scale(const BenchmarkOptions& options) {
+  return options.profile == BenchmarkProfile::kFullHost ? std::max(options.rate_scale, 1.0) : 1;
+}
+
 std::vector<BenchmarkVolume> plan_cluster_volumes(const BenchmarkArguments& arguments) {
   if (arguments.options.profile == BenchmarkProfile::kFullHost) {
-    return make_full_host_volumes(!arguments.is_single_host);
+    return make_full_host_volumes(!arguments.is_single_host,
+                                  get_paid_rate_scale(arguments.options));
   }
   // Together the volumes have the paid rate of a full host.
   std::vector<BenchmarkVolume> volumes(
@@ -77,6 +83,7 @@ Status run_on_cluster(const Invocation& invocation, const BenchmarkArguments& ar
   RETURN_IF_ERROR(client);
   BenchmarkVolumes volumes(*std::move(client), invocation.timeout);
   options.volumes = plan_cluster_volumes(arguments);
+  options.rate_scale /= get_paid_rate_scale(arguments.options);
   options.require_atomic_blocks = true;
   options.report_interval_boundary = [&] {
     record_interval_boundary();
@@ -208,8 +215,10 @@ void add_benchmark_command(Command root) {
                     make_size_parser(kMiB, kMaxVolumeSizeBytes), options.working_set_bytes);
   command.add_flag_callback("--no-prefill", "Do not write the working set first",
                             [&] { options.should_prefill = false; });
-  command.add_value({"--rate-scale", "FACTOR", "Multiplies every open-loop rate (default: 1)"},
-                    make_real_parser(0.001, 1000), options.rate_scale);
+  command.add_value(
+      {"--rate-scale", "FACTOR",
+       "Multiplies every open-loop rate and, above 1, the paid rates of full-host (default: 1)"},
+      make_real_parser(0.001, 1000), options.rate_scale);
   command.add_value({"--threads", "N", "Of the generator (default: by rate and cores)"},
                     make_integer_parser(1, 256), options.thread_count);
   command.add_value({"--cpus", "LIST", "Instead, run one thread on each of these CPUs, as in 2-7"},
