@@ -14,6 +14,7 @@ RATIOS = {
     "device_writes_per_write": ("cache_writes_total", GUEST_WRITE_COUNT),
     "sends_per_write": ("sends_total", GUEST_WRITE_COUNT),
 }
+BUSY_SHARE_PREFIXES = {"shard_busy_shares": "busy_", "back_busy_shares": "back_busy_"}
 
 
 def read_host_counters(metrics_url: str) -> Counters:
@@ -29,5 +30,7 @@ def summarize_host_rates(rates: Counters) -> dict[str, object]:
         name: round(rates[numerator] / rates[denominator], 2)
         for name, (numerator, denominator) in RATIOS.items()
         if numerator in rates and rates.get(denominator)}
-    busy_shares = [round(rate, 2) for name, rate in rates.items() if name.startswith("busy_")]
-    return figures | ({"shard_busy_shares": busy_shares} if busy_shares else {})
+    for figure, prefix in BUSY_SHARE_PREFIXES.items():
+        if shares := [round(rate, 2) for name, rate in rates.items() if name.startswith(prefix)]:
+            figures[figure] = shares
+    return figures

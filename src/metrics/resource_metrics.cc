@@ -25,4 +25,11 @@ void add_metrics(MetricSet& metrics, const HostResourceMetrics& resources) {
                     resources.loop.send_count);
 }
 
+void add_metrics(MetricSet& metrics, const BackThreadMetrics& thread) {
+  metrics.add_value({"host_back_busy_seconds_total",
+                     "Time of a back thread's work, without idle polling.", "thread"},
+                    std::chrono::duration<double>(thread.busy_duration).count(),
+                    std::to_string(thread.thread_index));
+}
+
 }  // namespace twinblk

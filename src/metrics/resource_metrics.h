@@ -15,6 +15,12 @@ struct HostResourceMetrics {
   std::uint32_t shard_index = 0;
 };
 
+struct BackThreadMetrics {
+  Duration busy_duration{};
+  std::uint32_t thread_index = 0;
+};
+
 void add_metrics(MetricSet& metrics, const HostResourceMetrics& resources);
+void add_metrics(MetricSet& metrics, const BackThreadMetrics& thread);
 
 }  // namespace twinblk

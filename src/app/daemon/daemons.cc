@@ -216,6 +216,18 @@ Status start_back_threads(const ShardedNodeConfig& config, const ShardThreadOpti
   return {};
 }
 
+// Runs on the metrics server's thread. A shard reports the back thread with its own index.
+void add_host_metrics(const BackThreads& back_threads, const HostResourceMetrics& shard,
+                      MetricSet& metrics) {
+  add_metrics(metrics, shard);
+  const std::uint32_t index = shard.shard_index;
+  if (index < back_threads.size()) {
+    if (const auto duration = back_threads[index]->read_busy_duration(kShardScrapeTimeout)) {
+      add_metrics(metrics, BackThreadMetrics{*duration, index});
+    }
+  }
+}
+
 Future<Status> serve_host_shard(const HostConfig& config, const ShardedNode& node,
                                 const BackThreads& back_threads, MetricsServer& metrics,
                                 std::span<HostShard*> running_shards, UringEventLoop& loop,
@@ -259,9 +271,10 @@ Future<Status> serve_host_shard(const HostConfig& config, const ShardedNode& nod
   CO_RETURN_IF_ERROR(shard);
   running_shards[shard_index] = shard->get();
   const Future<> scrapes = metrics.serve_shard(loop, **network, shard_index, [&] {
-    return MetricsServer::make_snapshot(
-        HostResourceMetrics{(*shard)->collect_metrics(), counting_device.get_wear(),
-                            loop.get_reactor()->get_statistics(), shard_index});
+    return Future<MetricsServer::Snapshot>::make_ready(
+        std::bind_front(add_host_metrics, std::cref(back_threads),
+                        HostResourceMetrics{(*shard)->collect_metrics(), counting_device.get_wear(),
+                                            loop.get_reactor()->get_statistics(), shard_index}));
   });
   Future<Status> service =
       serve_until_rejected(options.shard.listen_address, (*shard)->wait_for_rejection());
@@ -434,10 +447,10 @@ Status run_host_daemon(const HostConfig& config) {
   RETURN_IF_ERROR(create_socket_directory(config.socket_directory, config.socket_group));
   remove_stale_export_sockets(config.socket_directory);
   std::vector<HostShard*> shards(node->get_shard_count());  // Each is used by its own thread.
+  BackThreads back_threads;
   MetricsServer metrics(node->get_shard_count(), kShardScrapeTimeout);
   ShardThreadOptions options = config.node.threads;
   options.service_thread_count = count_back_threads(node->get_shard_count());
-  BackThreads back_threads;
   const auto start_services = [&]() -> Status {
     RETURN_IF_ERROR(make_metrics_starter(metrics, config.node)());
     return start_back_threads(config.node, options, node->get_shard_count(),

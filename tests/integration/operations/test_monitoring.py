@@ -125,6 +125,8 @@ def test_wear_counts_both_copies_and_projects_the_life(cluster: LocalCluster) ->
     busy_seconds = get_value(text, 'host_busy_seconds_total{shard="0"}')
     assert 0 < uptime_seconds < time.monotonic() - start_time
     assert 0 < busy_seconds < time.monotonic() - start_time
+    back_busy_seconds = get_value(text, 'host_back_busy_seconds_total{thread="0"}')
+    assert 0 < back_busy_seconds < time.monotonic() - start_time
 
 
 def test_occupied_metrics_address_is_named(cluster: LocalCluster) -> None:

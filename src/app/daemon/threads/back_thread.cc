@@ -4,6 +4,7 @@
 
 #include "app/daemon/threads/ring_channel.h"
 #include "backend/api/threaded_backend.h"
+#include "io/loop/reactor.h"
 
 namespace twinblk {
 
@@ -34,6 +35,16 @@ BackThread::~BackThread() {
 
 std::unique_ptr<HostBackend> BackThread::connect_shard(UringEventLoop& shard_loop) {
   return create_threaded_backend(create_ring_channel(shard_loop, thread_->get_loop()), *backend_);
+}
+
+std::optional<Duration> BackThread::read_busy_duration(Duration timeout) const {
+  const auto promise = std::make_shared<std::promise<Duration>>();
+  std::future<Duration> duration = promise->get_future();
+  UringEventLoop& loop = thread_->get_loop();
+  loop.post(
+      [&loop, promise] { promise->set_value(loop.get_reactor()->get_statistics().busy_duration); });
+  return duration.wait_for(timeout) == std::future_status::ready ? std::optional(duration.get())
+                                                                 : std::nullopt;
 }
 
 }  // namespace twinblk

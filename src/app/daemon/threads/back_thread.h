@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "app/daemon/threads/worker_thread.h"
 #include "backend/api/committing_volume.h"
@@ -26,6 +27,8 @@ class BackThread {
 
   // Call it on the thread of `shard_loop`. This object outlives the result.
   std::unique_ptr<HostBackend> connect_shard(UringEventLoop& shard_loop);
+  // Blocks the calling thread. Returns nothing if the back thread does not answer within `timeout`.
+  std::optional<Duration> read_busy_duration(Duration timeout) const;
 
  private:
   std::shared_ptr<HostBackend> backend_;  // Belongs to the thread.
