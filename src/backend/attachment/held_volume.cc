@@ -27,7 +27,7 @@ class HeldVolume final : public CommittingVolume {
     co_await capability;
     options_.requirement = {anchor, trim_sequence};
     Result<std::unique_ptr<StripeVolume>> volume =
-        co_await open_stripe_volume(clients_.loop, *store_, *root_register_, options_);
+        co_await open_stripe_volume(store_->get_loop(), *store_, *root_register_, options_);
     CO_RETURN_IF_ERROR(volume);
     volume_ = *std::move(volume);
     layers_.emplace(*volume_, clients_.legacy_client);

@@ -60,6 +60,9 @@ class ConnectedBackend final : public HostBackend {
     if (!groups_) {
       groups_ = stripe::create_group_directory(loop_, rpc_client_, manager_client_);
       stripe_client_.emplace(loop_, rpc_client_, *groups_);
+      if (stripe_options_.get_busy_duration) {
+        stripe_client_->enable_slice_scheduler();
+      }
       map_memory_ = stripe::create_map_memory(stripe_options_.map_memory_bytes);
       legacy_client_ = conversion::create_legacy_client(loop_, rpc_client_, manager_client_);
       snapshot_opener_.emplace(stripe::SnapshotClients{loop_, rpc_client_, *groups_,

@@ -16,8 +16,8 @@ struct StripeBackendOptions {
   std::uint64_t map_memory_bytes = kGiB;
   // Simulations lower it, to reach collection and checkpoints with little data.
   std::uint32_t stripe_data_page_count = 1024;
-  // Returns the total time that the thread has worked. Without it, collection never waits for CPU
-  // time.
+  // Returns the total time that the thread has worked. Without it, CPU time counts as unlimited:
+  // collection never waits for it, and it is not divided among the volumes.
   std::function<Duration()> get_busy_duration;
 };
 

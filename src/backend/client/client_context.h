@@ -6,6 +6,7 @@
 
 #include "backend/api/stripe_store.h"
 #include "backend/client/drive_monitor.h"
+#include "backend/client/slice_scheduler.h"
 #include "backend/client/store_pacer.h"
 #include "backend/client/unit_group.h"
 #include "base/task_set.h"
@@ -57,6 +58,7 @@ struct StripeClientContext {
   GroupDirectory& groups;
   DriveMonitor drives;
   qos::CongestionTable congestion;
+  std::unique_ptr<SliceScheduler> slice_scheduler;  // May be null.
 
   Semaphore writing_bytes{kMaxWritingBytes};
   std::uint64_t straggler_bytes = 0;
@@ -81,6 +83,7 @@ struct StoreContext {
   VolumeId volume_id;
   Epoch epoch;
   std::shared_ptr<StorePacer> pacing;  // Of the volume that pays.
+  VolumeLoop loop{client.loop, client.slice_scheduler.get()};
 };
 
 }  // namespace twinblk::stripe

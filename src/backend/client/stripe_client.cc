@@ -47,7 +47,10 @@ class VolumeStore final : public PacedStripeStore {
   Future<Result<StripeHealth>> verify_stripe(StripePointer stripe) override;
   Future<Result<StripeListing>> list_stripes() override;
 
-  void set_rate(const VolumeRate& rate) override { store_->pacing->set_rate(rate); }
+  void set_rate(const VolumeRate& rate) override {
+    store_->pacing->set_rate(rate);
+    store_->loop.set_paid_iops(rate.paid_iops);
+  }
 
   Future<BackendThrottling> wait_for_throttling() override {
     co_await store_->pacing->get_guest_pacer().wait_for_delay();
@@ -55,6 +58,7 @@ class VolumeStore final : public PacedStripeStore {
   }
 
   StorePacer& get_pacer() override { return *store_->pacing; }
+  EventLoop& get_loop() override { return store_->loop; }
 
  private:
   using StripeTable = std::map<StripeId, ListedStripe>;
@@ -236,6 +240,10 @@ StripeClient::StripeClient(EventLoop& loop, RpcClient& rpc_client, GroupDirector
     : context_(std::make_unique<StripeClientContext>(loop, rpc_client, groups)) {}
 
 StripeClient::~StripeClient() = default;
+
+void StripeClient::enable_slice_scheduler() {
+  context_->slice_scheduler = std::make_unique<SliceScheduler>(context_->loop);
+}
 
 std::unique_ptr<PacedStripeStore> StripeClient::open_store(VolumeId volume_id, Epoch epoch) {
   const auto pacer = std::make_shared<StorePacer>(context_->loop);

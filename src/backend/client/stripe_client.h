@@ -21,6 +21,8 @@ class PacedStripeStore : public StripeStore {
   virtual Future<BackendThrottling> wait_for_throttling() = 0;
   // The caller tells it what the guest pays for.
   virtual StorePacer& get_pacer() = 0;
+  // The loop for the volume's background work.
+  virtual EventLoop& get_loop() = 0;
 };
 
 // One thread's client of the storage servers. Its stores share what it learns about the drives, and
@@ -31,6 +33,9 @@ class StripeClient {
   StripeClient(const StripeClient&) = delete;
   StripeClient& operator=(const StripeClient&) = delete;
   ~StripeClient();
+
+  // Divides the thread's time among the stores by their paid rates. Call it before opening one.
+  void enable_slice_scheduler();
 
   // It sends nothing. With epoch zero the store is read-only. On a host, the caller obtains the
   // volume's capability. The caller also starts the directory, with read_current_groups().

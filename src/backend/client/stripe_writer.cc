@@ -363,7 +363,7 @@ Future<Result<StoredStripe>> write_stripe_units(std::shared_ptr<StoreContext> st
   qos::RequestTag tag;
   if (group.code.get_unit_page_count(*page_count) > client.get_slice_page_count(group)) {
     group = choose_write_group(client, request).value_or(group);
-    Result<std::vector<EncodedUnit>> units = co_await encode_stripe(client.loop, group.code, pages);
+    Result<std::vector<EncodedUnit>> units = co_await encode_stripe(store->loop, group.code, pages);
     CO_RETURN_IF_ERROR(units);
     if (is_current_group(client, group)) {
       create_transfer(*units);
@@ -386,7 +386,7 @@ Future<Result<StoredStripe>> write_stripe_units(std::shared_ptr<StoreContext> st
       order = {};
     }
     group = co_await choice;
-    Result<std::vector<EncodedUnit>> units = co_await encode_stripe(client.loop, group.code, pages);
+    Result<std::vector<EncodedUnit>> units = co_await encode_stripe(store->loop, group.code, pages);
     CO_RETURN_IF_ERROR(units);
     if (is_current_group(client, group)) {
       create_transfer(*units);
