@@ -25,6 +25,7 @@ struct BenchmarkArguments {
   std::string workloads_path;
   std::string host;
   bool is_single_host = false;
+  bool should_keep_volumes = false;
   std::uint64_t volume_count = 1;
   std::string simple_option;  // One of the given options that only --profile simple uses.
 };
@@ -92,7 +93,7 @@ Status run_on_cluster(const Invocation& invocation, const BenchmarkArguments& ar
   const Status creation = volumes.create_volumes(options, arguments.host);
   const Result<BenchmarkReport> report = creation.is_ok() ? run_benchmark(options) : creation;
   progress->set_text("deleting the volumes");
-  Status deletion = volumes.delete_volumes();
+  Status deletion = arguments.should_keep_volumes ? Status() : volumes.delete_volumes();
   progress.reset();
   if (!report.is_ok() && !deletion.is_ok()) {
     return make_error(report.get_status().get_code(), "{}\n{}", report.get_status(), deletion);
@@ -207,6 +208,8 @@ void add_benchmark_command(Command root) {
                     arguments->host);
   command.add_flag("--single-host", "full-host: load no other host, so that none mirrors to it",
                    arguments->is_single_host);
+  command.add_flag("--keep-volumes", "Leave the run's volumes attached instead of deleting them",
+                   arguments->should_keep_volumes);
   command.add_value({"--duration", "DURATION", "The measured interval (default: 30s)"},
                     parse_seconds, options.duration);
   command.add_value({"--warm-up", "DURATION", "The load before that interval (default: 10s)"},
