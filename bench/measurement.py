@@ -5,6 +5,7 @@ from __future__ import annotations
 import argparse
 import contextlib
 import json
+import math
 import os
 import re
 import sys
@@ -31,10 +32,10 @@ WARM_UP_SECONDS = 5
 CPUS = sorted(os.sched_getaffinity(0))
 MIN_PINNED_CPU_COUNT = 16
 HOST_SHARD_COUNT = 3  # With the back thread, a host has four cores.
-# Then the storage nodes and the control plane share the CPUs that hosts and drives leave.
-ARE_CPUS_SHARED = len(CPUS) < 24
+SHARDS_PER_BACK_THREAD = 4
+HAS_FEW_CPUS = len(CPUS) < 24
 CONTROL_CPUS, CLIENT_CPUS, NODE_CPUS = (
-    (CPUS[:1], CPUS[1:3], CPUS[3:]) if ARE_CPUS_SHARED
+    (CPUS[:1], CPUS[1:3], CPUS[3:]) if HAS_FEW_CPUS
     else (CPUS[:2], CPUS[2:len(CPUS) // 4], CPUS[len(CPUS) // 4:]))
 
 
@@ -104,10 +105,14 @@ def start_cluster(
             options += ("--host-shards", HOST_SHARD_COUNT)
         merged = merge_options(options, settings.cluster_options)
         host_count = get_option_value(merged, "--hosts", 3)
-        host_cpus = NODE_CPUS[:host_count * (get_option_value(merged, "--host-shards", 1) + 1)]
+        shard_count = get_option_value(merged, "--host-shards", 1)
+        thread_count = shard_count + math.ceil(shard_count / SHARDS_PER_BACK_THREAD)
+        host_cpus = NODE_CPUS[:host_count * thread_count]
         drive_count = emulated_drive_count or host_count
         drive_cpus = NODE_CPUS[-drive_count:] if settings.medium == "emulated" else []
-        options += settings.get_cpu_options(host_cpus if ARE_CPUS_SHARED else NODE_CPUS)
+        # Then the storage nodes and the control plane share the CPUs that hosts and drives leave.
+        are_cpus_shared = HAS_FEW_CPUS or shard_count > HOST_SHARD_COUNT
+        options += settings.get_cpu_options(host_cpus if are_cpus_shared else NODE_CPUS)
         cluster.start("--storage-directory", storage_directory,
                       *merge_options(options, settings.cluster_options))
         if configure:
@@ -125,7 +130,7 @@ def start_cluster(
         if settings.is_pinned:
             pin_nodes(cluster, "manager", CONTROL_CPUS)
             pin_nodes(cluster, "etcd", CONTROL_CPUS)
-            if ARE_CPUS_SHARED:
+            if are_cpus_shared:
                 pin_nodes(cluster, "storage", sorted(
                     set(CONTROL_CPUS + NODE_CPUS) - set(host_cpus + drive_cpus)))
             os.sched_setaffinity(0, CONTROL_CPUS)

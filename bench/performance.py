@@ -40,7 +40,7 @@ def measure_full_host(settings: Settings) -> Figures:
     # With two hosts, each mirrors all of the other's writes.
     with start_cluster(settings, "--hosts", 2, "--cache-size", "4GiB",
                        "--storage-nodes", 11, "--storage-shards", 1, "--racks", 6) as cluster:
-        return run_bench(cluster, settings, "--working-set", "6GiB",
+        return run_bench(cluster, settings, "--working-set", "6GiB", "--keep-volumes",
                          "--warm-up", FULL_HOST_WARM_UP_SECONDS, *options)
 
 
