@@ -308,8 +308,10 @@ Result<std::vector<LiveBitmap>> decode_bitmap_page(std::span<const std::byte> pa
 
 Buffer pad_to_pages(std::span<const std::byte> bytes) {
   Buffer pages = Buffer::allocate(divide_rounding_up(bytes.size(), kBlockSize) * kBlockSize);
-  std::ranges::fill(pages.get_mutable_bytes().subspan(bytes.size()), std::byte{0});
-  std::ranges::copy(bytes, pages.get_mutable_bytes().begin());
+  // g++ 12 compiles std::ranges::copy() between spans to a loop over single bytes.
+  std::byte* const padding =
+      std::copy_n(bytes.data(), bytes.size(), pages.get_mutable_bytes().data());
+  std::fill_n(padding, pages.get_size() - bytes.size(), std::byte{0});
   return pages;
 }
 
