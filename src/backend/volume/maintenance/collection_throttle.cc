@@ -12,23 +12,14 @@ constexpr double kUtilizationPerRound = 0.25;
 }  // namespace
 
 bool CollectionThrottle::try_start_round(TimePoint now) {
-  sample_utilization(now);
-  return available_round_count_-- > 0;
-}
-
-bool CollectionThrottle::is_thread_busy(TimePoint now) {
-  sample_utilization(now);
-  return utilization_ > kMaxUtilization - kUtilizationPerRound;
-}
-
-void CollectionThrottle::sample_utilization(TimePoint now) {
   if (now >= sample_time_ + kSampleInterval) {
     const Duration previous = std::exchange(sampled_busy_duration_, get_busy_duration_());
-    utilization_ = std::chrono::duration<double>(sampled_busy_duration_ - previous) /
-                   (now - std::exchange(sample_time_, now));
+    const double utilization = std::chrono::duration<double>(sampled_busy_duration_ - previous) /
+                               (now - std::exchange(sample_time_, now));
     available_round_count_ =
-        static_cast<int>(std::ceil((kMaxUtilization - utilization_) / kUtilizationPerRound));
+        static_cast<int>(std::ceil((kMaxUtilization - utilization) / kUtilizationPerRound));
   }
+  return available_round_count_-- > 0;
 }
 
 }  // namespace twinblk::stripe

@@ -19,15 +19,11 @@ class CollectionThrottle {
       : get_busy_duration_(std::move(get_busy_duration)), sample_time_(now) {}
 
   bool try_start_round(TimePoint now);
-  bool is_thread_busy(TimePoint now);
 
  private:
-  void sample_utilization(TimePoint now);
-
   std::function<Duration()> get_busy_duration_;
   TimePoint sample_time_;
   Duration sampled_busy_duration_ = get_busy_duration_();
-  double utilization_ = 0;
   int available_round_count_ = 0;  // Until the next sample.
 };
 

@@ -28,10 +28,6 @@ constexpr std::uint64_t kCheckpointLiveDivisor = 64;
 constexpr std::uint64_t kMinCheckpointStripeCount = 4;
 // Until a checkpoint, overwritten blocks count as live, so this also limits the garbage.
 constexpr std::uint64_t kMaxThresholdMultiple = 4;
-// A busy thread delays a checkpoint by this many thresholds, wherever it may defer collection.
-constexpr std::uint64_t kDeferredThresholdCount = 3;
-// That delay hides at most this part of the garbage whose collection may be deferred.
-constexpr std::uint64_t kDeferredGarbageDivisor = 16;
 constexpr std::size_t kMinUndersizedRecordCount = 22;
 constexpr std::uint64_t kMinRoundStripeCount = 8;
 constexpr std::uint64_t kFullClusterRoundStripeCount = 2;
@@ -68,8 +64,7 @@ Future<> MaintenanceScheduler::wait_for_commit_capacity(bool adds_entries) {
          (context_.records.size() >= kMaxRecordCount ||
           (adds_entries &&
            context_.count_replayed_entries() >=
-               std::min(kMaxEntryCount, kMaxThresholdMultiple * get_checkpoint_threshold() +
-                                            count_deferrable_entries())) ||
+               std::min(kMaxEntryCount, kMaxThresholdMultiple * get_checkpoint_threshold())) ||
           (context_.count_undersized_stripes() >= kMaxUndersizedCount &&
            step_count_ < max_step_count))) {
     COUNT_PROBE("stripe_volume.delayed_commit");
@@ -207,32 +202,15 @@ std::uint64_t MaintenanceScheduler::get_checkpoint_threshold() const {
                     kCheckpointEntryCount);
 }
 
-std::uint64_t MaintenanceScheduler::count_deferrable_entries() const {
-  if (!context_.options.collection_throttle) {
-    return 0;
-  }
-  const StorePolicy policy = context_.store.get_policy();
-  const double garbage_page_count =
-      (get_deferred_allowance(context_, policy) - policy.garbage_allowance) *
-      static_cast<double>(context_.stripes.get_totals().live_page_count);
-  return std::min(kDeferredThresholdCount * get_checkpoint_threshold(),
-                  static_cast<std::uint64_t>(garbage_page_count) / kDeferredGarbageDivisor);
-}
-
 bool MaintenanceScheduler::is_checkpoint_urgent() const {
   // Only a checkpoint finds out which stripes a discard, a revert or a deletion has emptied.
   std::uint64_t zeroed_block_count = 0;
   for (const ReplayedRecord& record : context_.records) {
     zeroed_block_count += record.zeroed_block_count;
   }
-  std::uint64_t threshold = get_checkpoint_threshold();
-  if (const std::uint64_t count = count_deferrable_entries();
-      count > 0 && context_.options.collection_throttle->is_thread_busy(context_.loop.get_time())) {
-    threshold = std::min(threshold + count, kCheckpointEntryCount);
-  }
   const std::size_t record_count = context_.records.size();
   return !has_own_checkpoint_ || record_count >= kCheckpointRecordCount ||
-         context_.count_replayed_entries() + zeroed_block_count >= threshold ||
+         context_.count_replayed_entries() + zeroed_block_count >= get_checkpoint_threshold() ||
          std::ranges::any_of(context_.records, &ReplayedRecord::may_remove_state) ||
          (zeroed_block_count > 0 && is_cluster_full()) ||
          (record_count >= kMinUndersizedRecordCount &&

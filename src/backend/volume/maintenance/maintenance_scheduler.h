@@ -30,8 +30,6 @@ class MaintenanceScheduler {
   bool is_idle() const;
   bool is_cluster_full() const;
   std::uint64_t get_checkpoint_threshold() const;
-  // The entries beyond the threshold for which a checkpoint may wait while the thread is busy.
-  std::uint64_t count_deferrable_entries() const;
   bool is_checkpoint_urgent() const;
   bool is_checkpoint_due() const;
 

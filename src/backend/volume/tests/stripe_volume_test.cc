@@ -481,29 +481,6 @@ TEST_F(StripeVolumeTest, CollectionWaitsForCpuTimeOnlyWithinThePaidRateAndTheFre
   verify_volume();
 }
 
-TEST_F(StripeVolumeTest, BusyThreadWritesFewerCheckpointsUnlessTheClusterIsFull) {
-  constexpr std::uint64_t kBlockCount = 32768;
-  options.collection_throttle = std::make_shared<CollectionThrottle>(
-      [this] { return loop.get_time().time_since_epoch(); }, loop.get_time());
-  options.idle_interval = std::chrono::hours(1);
-  crash_and_reopen();
-  write_blocks({0, kBlockCount}, 10);
-  const auto count_checkpoints = [&] {
-    std::set<std::uint64_t> counters;
-    for (std::uint64_t commit = 0; commit < 32; ++commit) {
-      write_blocks({commit * 256, 256}, 11);
-      simulator.run_for(std::chrono::seconds(1));
-      counters.insert(storage.root->checkpoint().id().counter());
-    }
-    return counters.size();
-  };
-  storage.policy.is_within_paid_rate = true;
-  EXPECT_THAT(count_checkpoints(), testing::AnyOf(4, 5));
-  storage.policy.garbage_allowance = 0.1;
-  EXPECT_GE(count_checkpoints(), 10);
-  verify_volume();
-}
-
 TEST_F(StripeVolumeTest, RootWithUnknownFeaturesIsRefused) {
   holder.reset();
   storage.root->set_required_features(16);
