@@ -100,10 +100,7 @@ Status add_host_keys(const ClusterState& state, const ClusterNode& node, toml::t
 }
 
 void add_storage_keys(const ClusterState& state, const ClusterNode& node, toml::table& config) {
-  // Over loopback, a host pays for waking the receiver of each request.
-  if (!config.contains("cpus")) {
-    config.insert("poll_duration", "0us");
-  }
+  config.insert("poll_duration", "0us");
   const std::int64_t size_bytes = get_toml_integer(state, "storage-size");
   toml::table device{{"iops", get_toml_integer(state, "storage-iops")},
                      {"bandwidth", get_toml_integer(state, "storage-bandwidth")}};
