@@ -20,3 +20,8 @@ For the second, every active member merges all other active members after each n
 
 An old disk together with the replacement of every other in-sync drive still ends in a refusal. No current copy
 is left to catch up from, and the anchor detects it.
+
+Merging at every version rewrote all roots twice on each member, also at a cluster's start, and three rate tests then
+missed their limits: `MoveUnderLoadOtherSeedTest`, `CatchUpBetweenEquallySlowDevices*` and `ReservationsHoldOnDisksWithQuota/Writes`.
+A member now merges each other member once in each session of its own drive, since only a restart can roll it back. The three pass unchanged.
+The extra writes were few, so the cause was probably the changed schedule: those tests have no margin.
