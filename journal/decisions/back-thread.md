@@ -63,6 +63,37 @@ of such a host's volumes, instead of 2.1.
 With that, one run on a busy machine, after 45 s of load, served 53,300. The thread sent 463 MB/s, received 157 and was still saturated.
 The garbage takes about 40 s to reach its limit, so **a run with a shorter warm-up pays for little collection** and is not in steady state.
 
+## Fair slices
+
+The guess was that an overloaded host lacked only CPU time. Temporary timers around each commit showed that the time also went to the wrong
+volumes. Background slices ran in FIFO order, so each waiting task got an equal share. A checkpoint yields once for each leaf, so the largest volume's
+took 6.4 s, its commits waited for it, and its shard was 18% busy. The 16 smallest volumes kept about their whole rate, and they cost the most for each byte:
+with a 4 GiB cache a commit of theirs has 210 blocks, which is an undersized stripe that collection must copy.
+`SliceScheduler` now orders slices by paid rate. The simulator has no CPU time and does not enable it, so only unit tests and real processes run it.
+
+Each row is **one run** of 8 s on a dedicated 32-core Zen 3 machine, with the timers, on the emulated drive. The first four rows add one change each.
+
+| Variant | Served of 120,000, after 40 to 50 s | Write p50 / p99 at 60,000, after 45 to 55 s | Kept |
+|---|---|---|---|
+| FIFO order | 53,339 | | |
+| Fair slices | 61,004 | | **Yes** |
+| A busy thread defers checkpoints (630ce744): 775 leaves a second instead of 1,327 | 61,476 | 126 / 700 | No |
+| Storage nodes poll (5bdf1aba) | 69,971 | 223 / 1,434 | No |
+| That, with a cache of 6 GiB and a working set of 9 GiB: no undersized commit | 66,123 | 170 / 1,212 | No |
+| That cache, six shards, two back threads, and sleeping storage nodes on 8 shared CPUs | 89,472 | | |
+
+Polling saves the host a wake-up for each request, which only loopback charges to the sender. But it keeps five more virtual CPUs busy. The hypervisor withheld
+18 to 24 CPU seconds from those runs at 60,000 and 1 from the other, so their latency may be its doing.
+
+One profile at 60,000, on a busy machine with `dirty_fraction = 0.35` and 35% read misses, gives the thread's shares: 29% in the kernel's sends, 16% to
+encrypt them, 11% to start reads and stage blocks, 10% to encode, 9% to receive and 9% for checkpoints. It makes about 8,000 sends a second, most of them small.
+
+That fraction does not give whole stripes: the log's total limit holds the smallest commits to 290 blocks. They need a cache of about 20 GiB, and a working
+set above that does not fit in memory twice at 3.4 raw bytes for a byte. On 16 CPUs the storage nodes get four and need five, so they are the limit there:
+a host served 36,000 of 60,000 with its back thread a third idle.
+
+`--rate-scale 2` used to leave the paid rates at 60,000, so earlier figures for 120,000 are of volumes at twice their paid rates.
+
 ## Tried and not kept
 
 Writes in transit make the digests of a busy group differ, and the listings that follow took about a quarter of a storage node's CPU time.
