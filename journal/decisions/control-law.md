@@ -88,3 +88,51 @@ writes are held only reads, and its commits probably wait for that maintenance. 
 
 Four other rules also passed that test's fixed seeds: the whole reservation always, while destage is urgent, or while reads exceed the paid rate, and a minimum of 0.75.
 The first three did not pass `OverloadTest/Backend`, which is marginal, and the last gave 0.834 in `LongPaidRateTest`. Each ran with one seed, so that ranking is weak.
+
+## Three later prototypes (not merged)
+
+None of these is in the product. Figures are simulated. Ranges are over seeds, and rows come from several builds.
+
+### A shard's divisor that keeps batches
+
+While a volume is starved, `ShardMonitor` limits all volumes to one fraction of their reservations: the mean that the starved volume and
+those above it get. The nth interval without starvation raises it by n times 2%. `RateLimiter` rounds start times down to a
+multiple of 50 ms, so requests start in batches.
+
+| `CpuShortfallIsSharedByPaidRate` | Seeds | Served part | Worst share |
+|---|---|---|---|
+| No divisor | 8 | 0.23 to 0.24 | 0.74 to 0.81 |
+| Margin of 5%, growth of 20%, evenly spaced requests | 3 | 0.21 | 0.86 to 0.88 |
+| The same in batches of 50 ms | 3 | 0.23 to 0.24 | 0.83 to 0.91 |
+| As described | 8 | 0.22 to 0.23 | 0.92 to 0.98, and 0.89 once |
+
+It was not run on real processes or with the whole suite. It does nothing for `HostServesThePaidRates*`: that loop's delay of 0.2 to 0.3 ms is
+below the target of 0.5 ms, so the monitor detects no starvation although a window is 0.2.
+
+### A reservation for maintenance that follows its urgency
+
+On saturated CPUs, collection starts at four times the paid rate, which no price lowers. In a trace, a guest's commit then took up to 600 ms.
+The prototype computes an urgency from 0 to 1: how near the records, undersized stripes, entries or garbage are to the limit that
+delays commits. At 0 the factor is 0.5 instead of 4, and the window 1/32 instead of 1/4. A path counts as queued for 10 s after
+the mean transit time has exceeded its minimum by 4 ms.
+
+| Maintenance is deferred | `StorageCpuOverloadTest`, worst window | Latency has not recovered 2 s after an overload |
+|---|---|---|
+| Never | 0.13 to 0.49, 5 seeds | `HostCpu`: 0 of 5 seeds |
+| Always; factor 1, window 1/16 | 0.96 to 1.25, 4 seeds | `Backend` fails 4 of 4, with medians near 0.9 s; `HostCpu`: 1 of 4 |
+| On a queued path; factor 1, window 1/16 | 0.68 to 1.15, 5 seeds | `HostCpu`: 0 of 5 |
+| On a queued path | 0.77 to 1.37, 6 seeds | `HostCpu`: 2 of 6 |
+| On a queued path; only the window | 0.47 to 0.98, 6 seeds | `HostCpu`: 0 of 6 |
+| On a queued path, while the volume's destage is urgent | 1.19 to 1.28 for seeds 1 to 8; 0.75 for the worse of 11 and 21 | `HostCpu` fails 8 of 8 |
+
+The gain is not from a lower reference: that test's peak rose from 2,600 to 3,800 IOPS in the first row to 3,700 to 5,500 in the fourth. The last row's
+was not recorded. That row also passed `GoodputReturnsAfterFaults`, but the deferred work probably runs at full speed once the overload ends.
+The third row is the most promising one without a regression. All rows but the first include the next change.
+
+These did not help alone, with four seeds: parts of 64 KiB (0.14 to 0.61, and small volumes fell to 0.41 in `HostCpu`), destage's catch-up at
+four times its rate (0.16 to 0.56), and commits of half of the budget (0.50 to 0.57). That build gave 0.24 to 0.55 without them.
+
+### A faster decay of the latency price
+
+After an overload the price outlasts the queue, and prolongs collection. Letting traffic grow by a further 300% a second while responses are not delayed
+raised `OverloadTest/Backend` from 3 to 5 passes in 6 seeds. `PausedStorageNodeSuspendsNoOtherNode/50` then suspended the paused node, for a cause that was not traced.
