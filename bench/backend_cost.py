@@ -11,10 +11,8 @@ import argparse
 import contextlib
 import json
 import re
-import signal
 import sys
 import tempfile
-import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable
@@ -96,10 +94,6 @@ def measure_costs(meter: CostMeter, arguments: argparse.Namespace) -> None:
     meter.measure_phase("sequential_write", size_bytes,
                         lambda: meter.run_fio("--rw=write", "--bs=1M", "--iodepth=8"))
     record_space("raw_ratio_after_fill")
-    meter.move_volume("host2")
-    meter.measure_phase("sequential_read", size_bytes,
-                        lambda: meter.run_fio("--rw=read", "--bs=1M", "--iodepth=8"))
-    meter.move_volume("host0")
     meter.run_fio(*random_writes, f"--io_size={round(arguments.warm_up_factor * size_bytes)}")
     meter.volume.destage()
     meter.measure_phase("random_write", size_bytes,
@@ -118,52 +112,6 @@ def measure_costs(meter: CostMeter, arguments: argparse.Namespace) -> None:
     meter.move_volume("host2")
     meter.measure_phase("fragmented_sequential_read", size_bytes,
                         lambda: meter.run_fio("--rw=read", "--bs=1M", "--iodepth=8"))
-    measure_forced_attach(meter, sample_bytes)
-    measure_clone_space(meter, size_bytes)
-    measure_node_loss(meter)
-
-
-def measure_forced_attach(meter: CostMeter, written_bytes: int) -> None:
-    """Times the first request from the start of the command, while the old host has dirty data."""
-    for host, operation in (("host0", "write"), ("host1", "read")):
-        meter.run_fio("--rw=randwrite", "--bs=4k", "--iodepth=32", "--randrepeat=0",
-                      f"--io_size={written_bytes}")
-        start_time = time.monotonic()
-        meter.volume.attach(host, "--force")
-        run_program("qemu-io", "-f", "raw", "-c", f"{operation} 1M 4k", meter.volume.nbd_uri)
-        meter.record_figures(f"first_{operation}_seconds", round(time.monotonic() - start_time, 2))
-
-
-def measure_clone_space(meter: CostMeter, size_bytes: int) -> None:
-    """Overwrites 1% of a clone at random."""
-    cluster, snapshot = meter.cluster, f"{meter.volume.name}@base"
-    cluster.run("snapshot", "create", snapshot)
-    cluster.run("volume", "create", "clone", "--snapshot", snapshot, "--iops", 1000)
-    clone = Volume(cluster, "clone").attach()
-    run_fio_job("--ioengine=nbd", f"--uri={clone.nbd_uri}", "--rw=randwrite", "--bs=4k",
-                "--iodepth=32", f"--io_size={size_bytes // 100}")
-    clone.destage()
-    clone_bytes, parent_bytes = (cluster.run_json("volume", "check", volume.name)["raw_bytes"]
-                                 for volume in (clone, meter.volume))
-    meter.record_figures("clone_space_percent", round(100 * clone_bytes / parent_bytes, 2))
-
-
-def measure_node_loss(meter: CostMeter) -> None:
-    """Records the longest requests of a paced load, with a paused and a killed storage node."""
-    for name, signal_number in (("no_fault", signal.SIGCONT), ("paused_node", signal.SIGSTOP),
-                                ("killed_node", signal.SIGKILL)):
-        meter.cluster.signal_nodes(["storage0"], signal.SIGCONT)
-        meter.cluster.wait_until_healthy()
-        fault = threading.Timer(2, meter.cluster.signal_nodes, (["storage0"], signal_number))
-        fault.start()
-        output = run_program(
-            "fio", "--name=job", "--output-format=json", "--ioengine=nbd", "--refill_buffers",
-            f"--uri={meter.volume.nbd_uri}", "--rw=randrw", "--bs=4k", "--iodepth=32",
-            "--randrepeat=0", "--rate_iops=4000", "--time_based", "--runtime=8").stdout
-        fault.join()
-        job = json.loads(output[output.index("{"):])["jobs"][0]
-        meter.record_figures(name, {f"max_{kind}_ms": round(job[kind]["lat_ns"]["max"] / 1e6, 1)
-                                    for kind in ("read", "write")})
 
 
 def main() -> None:

@@ -73,9 +73,6 @@ Status AccessTable::add_capability(const PeerIdentity& peer,
 }
 
 bool AccessTable::is_current(const DependentVersions::value_type& dependent) const {
-  if ((dependent.first & kExportIdBit) != 0) {
-    return dependent.second > export_revision_ || export_ids_.contains(dependent.first);
-  }
   const auto object = objects_.find(dependent.first);
   return object == objects_.end() || object->second.version <= dependent.second;
 }
@@ -136,14 +133,6 @@ void AccessTable::raise_version(std::uint64_t object_id, std::uint64_t version) 
   if (Grants& grants = objects_[object_id]; grants.version < version) {
     grants = {version};
   }
-}
-
-void AccessTable::apply_versions(const proto::AccessVersionList& list) {
-  for (int index = 0; index < std::min(list.object_ids_size(), list.versions_size()); ++index) {
-    raise_version(list.object_ids(index), list.versions(index));
-  }
-  export_ids_ = {list.export_ids().begin(), list.export_ids().end()};
-  export_revision_ = static_cast<std::uint64_t>(list.revision());
 }
 
 Status AccessTable::check_access(const PeerIdentity& peer, AccessRequest request) const {

@@ -3,7 +3,6 @@
 // Capabilities: which host may call a method about which volume (I23).
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
@@ -25,9 +24,6 @@ class ReadRootRequest;
 class ReadUnitRequest;
 class VerifyUnitRequest;
 }  // namespace proto
-
-// Set in the id of every snapshot export, and of no volume.
-inline constexpr std::uint64_t kExportIdBit = std::uint64_t{1} << 63;
 
 // What a host's request needs.
 struct AccessRequest {
@@ -71,8 +67,6 @@ class AccessTable {
   Status add_capability(const PeerIdentity& peer, const proto::SignedCapability& presented);
   // Ends the object's capabilities below `version`, including those that are presented later.
   void raise_version(std::uint64_t object_id, std::uint64_t version);
-  // Ends the capabilities of former leases and snapshot exports.
-  void apply_versions(const proto::AccessVersionList& list);
   // Fails with kFenced if the peer's lease may have ended, and otherwise with
   // kPermissionDenied. It restricts only the role "host", and does not allocate if it succeeds.
   Status check_access(const PeerIdentity& peer, AccessRequest request) const;
@@ -100,8 +94,6 @@ class AccessTable {
   absl::flat_hash_map<std::uint64_t, Grants> objects_;
   // The capabilities that have dependents, by object id and host.
   absl::flat_hash_map<std::uint64_t, absl::flat_hash_map<std::string, DependentVersions>> readers_;
-  absl::flat_hash_set<std::uint64_t> export_ids_;  // As of export_revision_.
-  std::uint64_t export_revision_ = 0;
 };
 
 // The capabilities that one client presents.

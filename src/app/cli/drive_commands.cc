@@ -16,8 +16,7 @@ Json convert_to_json(const Drive& drive) {
           {"error", make_nullable(drive.error())},
           {"size_bytes", drive.size_bytes()},
           {"allocated_bytes", drive.has_allocated_bytes() ? Json(drive.allocated_bytes()) : Json()},
-          {"group_count", drive.group_count()},
-          {"unit_count", drive.has_unit_count() ? Json(drive.unit_count()) : Json()}};
+          {"group_count", drive.group_count()}};
 }
 
 Status print_drive_list(const Invocation& invocation, const ListDrivesRequest& request) {
@@ -30,7 +29,7 @@ Status print_drive_list(const Invocation& invocation, const ListDrivesRequest& r
   }
   return print_result(invocation, values,
                       format_table(values, {"node", "id", "rack", "state", "allocated_bytes",
-                                            "size_bytes", "group_count", "unit_count"}));
+                                            "size_bytes", "group_count"}));
 }
 
 Status update_drive(const Invocation& invocation, const UpdateDriveRequest& request) {

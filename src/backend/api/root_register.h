@@ -67,13 +67,6 @@ class RootRegister {
   // Returns a root that is at least as new as every commit that completed before the call. It
   // fences nothing. Fails with kRefused if the root is missing.
   virtual Future<Result<proto::Root>> read_root() = 0;
-
-  // For the reader of a snapshot, to which any newer root may help. Like read_root(), but while a
-  // replica is silent it returns a root above `known_version` that two others have. Every later
-  // writer adopts that root or a successor, but it need not be the latest.
-  virtual Future<Result<proto::Root>> read_newer_root(RootVersion /*known_version*/) {
-    return read_root();
-  }
 };
 
 }  // namespace twinblk::stripe

@@ -46,8 +46,6 @@ class Round {
 
   // The result is empty if the group has a newer version first.
   Future<Result<Responses>>& get_result() { return result_; }
-  // Those that have arrived. Requires a pending result.
-  const Responses& get_responses() const { return responses_; }
 
  private:
   template <typename Request>
@@ -241,33 +239,6 @@ class ReplicatedRootRegister final : public RootRegister {
     co_return decode_present_root(std::ranges::min(*responses, {}, &get_response_version).slot());
   }
 
-  Future<Result<proto::Root>> read_newer_root(RootVersion known_version) override {
-    Future<Result<proto::Root>> current = read_root();
-    Future<> timer = caller_.loop.sleep_for(kRefreshInterval);
-    co_await wait_for_any(current, timer);
-    proto::ReadRootRequest request;
-    request.set_volume_id(to_integer(volume_id_));
-    while (!current.is_ready()) {
-      const proto::StripeGroup group = co_await wait_for_group();
-      Round round(caller_, group, request);
-      timer = caller_.loop.sleep_for(kRefreshInterval);
-      co_await wait_for_any(current, timer);
-      if (!round.get_result().is_ready()) {
-        record_majority_root(round.get_responses());
-      }
-      if (!current.is_ready() && get_root_version(majority_slot_) > known_version) {
-        COUNT_PROBE("stripe_root.majority_root_read");
-        co_return decode_present_root(majority_slot_);
-      }
-    }
-    // The lowest root of all replicas may be below an earlier result, and a reader never goes back.
-    if (const Result<proto::Root>& root = current.get_value();
-        root.is_ok() && get_root_version(*root) < get_root_version(majority_slot_)) {
-      co_return decode_present_root(majority_slot_);
-    }
-    co_return current.take_value();
-  }
-
   Future<Status> commit_tombstone() {
     const Result<Responses> responses =
         co_await call_group(make_fence(kTombstoneEpoch, kTombstoneWriterId));
@@ -283,15 +254,6 @@ class ReplicatedRootRegister final : public RootRegister {
  private:
   static RootVersion get_response_version(const proto::RootSlotResponse& response) {
     return get_root_version(response.slot());
-  }
-
-  void record_majority_root(Responses responses) {
-    std::erase_if(responses, [](const auto& response) { return !response.is_authoritative(); });
-    std::ranges::sort(responses, std::greater(), &get_response_version);
-    if (responses.size() > 1 &&
-        get_response_version(responses[1]) > get_root_version(majority_slot_)) {
-      majority_slot_ = responses[1].slot();
-    }
   }
 
   Result<proto::Root> decode_present_root(const proto::RootSlot& slot) const {
@@ -452,7 +414,6 @@ class ReplicatedRootRegister final : public RootRegister {
   std::uint64_t commit_number_ = 0;
   std::vector<proto::RootReplicaAddress> predecessor_replicas_;
   bool is_acquired_ = false;
-  proto::RootSlot majority_slot_;  // The highest that read_newer_root() has seen on two replicas.
 };
 
 }  // namespace

@@ -11,8 +11,6 @@ namespace {
 
 // An attempt is repeated only if the writer has committed meanwhile.
 constexpr int kMaxAttemptCount = 20;
-// The first load waits for the current root, because an older one may lack the snapshot.
-constexpr RootVersion kUnreachableVersion{Epoch{UINT64_MAX}, UINT64_MAX};
 
 // The map of one root. Operations in progress keep it after a reload.
 struct LoadedMap {
@@ -106,9 +104,7 @@ class OpenSnapshotReader final : public SnapshotReader {
     std::optional<RootVersion> failed_version;
     Status status;
     for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
-      const RootVersion known_version =
-          failed_version.value_or(map_ ? get_root_version(get_root()) : kUnreachableVersion);
-      Result<proto::Root> root = co_await root_register_.read_newer_root(known_version);
+      Result<proto::Root> root = co_await root_register_.read_root();
       CO_RETURN_IF_ERROR(root);
       CO_RETURN_IF_ERROR(validate_root(*root));
       if (root->is_tombstone()) {

@@ -1,7 +1,7 @@
 #include "manager/control/access_version_index.h"
 
 #include "manager/control/capability_issuer.h"
-#include "manager/snapshots/snapshot_records.h"
+#include "manager/snapshots/snapshot_exports.h"
 
 namespace twinblk {
 
@@ -9,6 +9,11 @@ AccessVersionIndex::Entry AccessVersionIndex::decode_record(const KeyValue& reco
   if (record.key.starts_with(kVolumeKeyPrefix)) {
     if (const auto volume = parse_record<proto::VolumeRecord>(record); volume.is_ok()) {
       return {volume->id(), get_access_version(*volume), record.revision};
+    }
+  } else if (record.key.starts_with(kEndedExportKeyPrefix)) {
+    if (const auto ended = parse_record<proto::SnapshotExportRecord>(record);
+        ended.is_ok() && ended->id() != 0) {
+      return {ended->id(), kActiveExportVersion + 1, record.revision};
     }
   }
   return {};
@@ -42,11 +47,6 @@ proto::AccessVersionList AccessVersionIndex::list_changes(const MetadataReplica&
     const Entry& entry = entries_.at(change->second);
     list.add_object_ids(entry.object_id);
     list.add_versions(entry.version);
-  }
-  for (const KeyValue& entry : replica.list_entries(std::string(kSnapshotExportKeyPrefix))) {
-    if (const auto record = parse_record<proto::SnapshotExportRecord>(entry); record.is_ok()) {
-      list.add_export_ids(record->id());
-    }
   }
   return list;
 }

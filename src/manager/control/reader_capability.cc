@@ -45,7 +45,7 @@ std::vector<proto::Capability::Dependent> find_reader_dependents(const ManagerCo
         std::ranges::count(list_ancestor_ids(cache, volume), object_id) > 0) {
       proto::Capability::Dependent& dependent = dependents.emplace_back();
       dependent.set_object_id(record.id());
-      dependent.set_version(static_cast<std::uint64_t>(cache.get_revision()));
+      dependent.set_version(kActiveExportVersion);
     }
   }
   return dependents;

@@ -42,7 +42,6 @@ api::Drive describe_drive(const stripe::DriveDescription& description) {
   drive.set_size_bytes(description.drive.size_bytes());
   if (description.error.empty()) {
     drive.set_allocated_bytes(description.status.allocated_bytes());
-    drive.set_unit_count(description.status.unit_count());
   }
   drive.set_group_count(description.group_count);
   return drive;

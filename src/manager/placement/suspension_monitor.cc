@@ -22,7 +22,6 @@ constexpr std::size_t kSlowNodeDivisor = 16;
 constexpr std::uint64_t kMinHighLatencyUs = 500'000;
 constexpr std::uint64_t kHighLatencyFactor = 4;
 constexpr std::uint64_t kMinRelapseLatencyUs = 20'000;
-constexpr int kMinRelapseSampleCount = 2;
 // A latency is elevated if it exceeds this, and this many times the median.
 constexpr std::uint64_t kMinElevatedLatencyUs = 50'000;
 constexpr std::uint64_t kElevatedLatencyFactor = 8;
@@ -200,17 +199,8 @@ void SuspensionMonitor::record_latencies(const FleetView& view, TimePoint now) {
                                     ? std::optional(history.high_latency_time.value_or(now))
                                     : std::nullopt;
     // Only load shows whether a device has recovered, so a readmitted drive has a lower limit.
-    // One sample may be a delay of its process, or date from before its suspension.
-    if (drive.record.suspension_count() > 0 &&
-        exceeds_limit(kMinRelapseLatencyUs, kHighLatencyFactor)) {
-      LatencySeries& series = history.relapse_latencies;
-      const bool is_new_sample = series.last_latency_us != drive.report->status.operation_time_us();
-      series.add_sample(drive.report->status.operation_time_us(), now);
-      history.has_relapsed = is_new_sample && series.sample_count >= kMinRelapseSampleCount;
-    } else {
-      history.relapse_latencies = {};
-      history.has_relapsed = false;
-    }
+    history.has_relapsed = drive.record.suspension_count() > 0 &&
+                           exceeds_limit(kMinRelapseLatencyUs, kHighLatencyFactor);
     if (exceeds_limit(kMinElevatedLatencyUs, kElevatedLatencyFactor)) {
       history.elevated_latencies.add_sample(drive.report->status.operation_time_us(), now);
     } else {

@@ -57,8 +57,7 @@ class SuspensionMonitor {
     std::optional<ReportSeries> reports;
     std::optional<TimePoint> high_latency_time;  // Since when every poll has shown that.
     LatencySeries elevated_latencies;
-    LatencySeries relapse_latencies;  // Above the lower limit of a drive that was suspended.
-    std::string new_fault_reporter;   // Since the previous poll.
+    std::string new_fault_reporter;  // Since the previous poll.
     // Since when the table has had a fault_reporter without a new report to this manager.
     std::optional<TimePoint> fault_report_time;
     bool has_relapsed = false;

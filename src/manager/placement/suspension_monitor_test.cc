@@ -138,23 +138,6 @@ TEST_F(SuspensionMonitorTest, RepeatedLatencyOfAnIdleDriveSuspendsNothing) {
   }
 }
 
-TEST_F(SuspensionMonitorTest, ReadmittedDriveRelapsesOnlyAfterTwoConsecutiveSlowOperations) {
-  report_drive("host0");
-  report_drive("host1");
-  ASSERT_EQ(count_suspensions_after_poll(), 1);
-  for (const Duration latency : {29ms, 30ms}) {
-    set_first_latency(latency);
-    ASSERT_EQ(count_suspensions_after_poll(), 1);
-  }
-  ASSERT_EQ(count_suspensions_after_poll(2s), 0);
-  for (const Duration latency : {30ms, 30ms, 1ms, 40ms, 40ms, 1ms, 35ms}) {
-    set_first_latency(latency);
-    ASSERT_EQ(count_suspensions_after_poll(), 0);
-  }
-  set_first_latency(36ms);
-  EXPECT_EQ(count_suspensions_after_poll(), 1);
-}
-
 TEST_F(SuspensionMonitorTest, WidespreadElevatedLatencySuspendsNothing) {
   for (std::uint64_t latency_us = 100'000; latency_us < 100'020; ++latency_us) {
     for (std::size_t index = 0; index < 16; ++index) {

@@ -21,7 +21,7 @@ constexpr Duration kSweepInterval = std::chrono::seconds(10);
 constexpr Duration kAttemptTimeout = std::chrono::seconds(10);
 // A call that adds the references of an unfinished export may still be in flight for this long.
 constexpr Duration kLateReferenceDelay = std::chrono::seconds(60);
-// An export's references outlast its host's access, which ends within two polls of a storage node.
+// The storage nodes poll twice meanwhile, and so learn that the host may no longer read (I23).
 constexpr Duration kRevocationDelay = std::chrono::seconds(12);
 constexpr Duration kRootChangeTimeout = std::chrono::seconds(30);
 constexpr std::size_t kMaxConcurrentVolumeCount = 256;

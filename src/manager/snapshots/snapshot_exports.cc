@@ -4,7 +4,6 @@
 #include "manager/volumes/root_changes.h"
 #include "manager/volumes/volume_catalog.h"
 #include "metadata/snapshot_export.h"
-#include "rpc/access_control.h"
 
 namespace twinblk {
 namespace {
@@ -40,7 +39,8 @@ Future<Result<ExportRecord>> insert_export(Operation& operation, ExportRecord re
   const auto volume = co_await context.records.read_volume(record.snapshot().volume_id());
   CO_RETURN_IF_ERROR(volume);
   CO_RETURN_IF_ERROR(validate_creating_command(operation, *volume));
-  record.set_id(context.loop.generate_random() | kExportIdBit);
+  // No volume id has the highest bit.
+  record.set_id(context.loop.generate_random() | (std::uint64_t{1} << 63));
   record.set_command_id(operation.get_command_id());
   record.set_is_encrypted(volume->master_key_id() != 0);
   Transaction transaction{.comparisons = {{make_volume_key(volume->id()), volume->revision()}}};

@@ -10,6 +10,9 @@
 
 namespace twinblk {
 
+// I23: a reader capability depends on an export as on a volume, and its end raises this version.
+inline constexpr std::uint64_t kActiveExportVersion = 1;
+
 // What `host` must serve, as of the manager's watch.
 std::vector<proto::SnapshotExportRecord> list_active_exports(const ManagerContext& context,
                                                              const std::string& host);

@@ -20,8 +20,6 @@ class SpaceReclaimer {
   void add_free_range(std::uint64_t offset, std::uint64_t size_bytes);
   // Completes when no discard can affect a write to the range.
   Future<> claim_range(std::uint64_t offset, std::uint64_t size_bytes);
-  // The size of the ranges that await their discard. It takes linear time.
-  std::uint64_t count_pending_bytes() const { return boost::icl::length(free_ranges_); }
 
  private:
   using RangeSet = boost::icl::interval_set<std::uint64_t>;

@@ -113,17 +113,6 @@ std::uint64_t DeviceStore::get_available_bytes() const {
   return space_policy_.count_usable_pages(SpaceClass::kDestage, get_space()) * kBlockSize;
 }
 
-// A device's space excludes its log, but a sparse file's size includes the written part of it.
-std::uint64_t DeviceStore::count_sparse_log_bytes() const {
-  const std::optional<BackingSpace> backing = device_.get_backing_space();
-  if (!backing) {
-    return 0;
-  }
-  const std::uint64_t data_bytes = (data_page_count_ - allocator_.get_free_count()) * kBlockSize +
-                                   reclaimer_.count_pending_bytes();
-  return backing->used_bytes - std::min(backing->used_bytes, data_bytes);
-}
-
 void DeviceStore::fill_status(proto::DriveStatus& status) {
   const qos::PriceController& price = scheduler_.update_price();
   status.set_is_saturated(price.get_congestion().price > 0);
@@ -144,11 +133,8 @@ void DeviceStore::fill_status(proto::DriveStatus& status) {
                                                   : "the drive completes no write");
   }
   const DriveSpace space = get_space();
-  const std::uint64_t used_bytes = (space.total_count - space.free_count) * kBlockSize;
-  const std::uint64_t log_bytes = std::min(count_sparse_log_bytes(), used_bytes);
-  status.set_size_bytes(space.total_count * kBlockSize - log_bytes);
-  status.set_allocated_bytes(used_bytes - log_bytes);
-  status.set_unit_count(get_index().get_unit_count());
+  status.set_size_bytes(space.total_count * kBlockSize);
+  status.set_allocated_bytes((space.total_count - space.free_count) * kBlockSize);
   status.set_available_bytes(space_policy_.count_usable_pages(SpaceClass::kDestage, space) *
                              kBlockSize);
 }

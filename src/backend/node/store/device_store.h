@@ -107,7 +107,6 @@ class DeviceStore final : public DriveStore {
   void apply_effects(const OperationEffects& effects);
   void free_extent(BlockRange extent);
   DriveSpace get_space() const;
-  std::uint64_t count_sparse_log_bytes() const;
 
   // Keeps the operation running when the returned Future is destroyed.
   Future<Status> detach_operation(Future<Status> operation);
