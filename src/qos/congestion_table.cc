@@ -1,7 +1,5 @@
 #include "qos/congestion_table.h"
 
-#include "qos/tuning.h"
-
 namespace twinblk::qos {
 namespace {
 
@@ -30,10 +28,6 @@ void CongestionTable::record_response(const Response& response, VolumePacer& pac
   }
   transit_excess_ += (response.latency - 2 * response.congestion.residence - transit_excess_) /
                      kTransitSampleCount;
-  mean_transit_ += (transit - mean_transit_) / 32;
-  if (mean_transit_ > min_transit_ + get_tuning().path.queue_delay) {
-    path_queue_expiry_ = now + get_tuning().path.queue_memory;
-  }
   const Duration unloaded_latency = is_read ? min_transit_ + min_residence_ : kUnloadedWriteLatency;
   const bool is_delayed = response.latency > kDelayedLatencyFactor * unloaded_latency ||
                           transit > kDelayedLatencyFactor * min_transit_ + kMaxTransferDuration;

@@ -32,9 +32,6 @@ class CongestionTable {
   // on the network. No price shows that, because a shard's also follows its hosts' latency.
   bool is_host_saturated() const { return transit_excess_ > Duration::zero(); }
 
-  // True if requests have recently queued outside the drives, where no deadline orders them.
-  bool has_path_queue(TimePoint now) const { return now < path_queue_expiry_; }
-
  private:
   struct Entry {
     Congestion congestion;
@@ -52,8 +49,6 @@ class CongestionTable {
   Duration min_transit_ = std::chrono::seconds(1);
   Duration min_residence_ = std::chrono::seconds(1);
   Duration transit_excess_{};  // The moving average of transit minus residence.
-  Duration mean_transit_{};
-  TimePoint path_queue_expiry_;
   double pressure_ = 0;
   TimePoint pressure_expiry_;
   LatencyPrice latency_price_;

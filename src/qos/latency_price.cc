@@ -62,9 +62,6 @@ void LatencyPrice::finish_interval(double other_price, TimePoint now) {
     reduction -= std::max(reduction_sum_ - kLastingReduction, 0.0) *
                  std::min(seconds / kRecoverySeconds, 1.0);
   }
-  if (!is_delayed && pressure <= 1) {
-    reduction -= seconds * tuning.idle_growth;
-  }
   previous_pressure_ = pressure;
   const double step = std::clamp(reduction / std::max(traffic.get_sensitivity(), kMinSensitivity),
                                  -kMaxStep, kMaxStep);

@@ -25,12 +25,6 @@ struct Tuning {
     // The bytes that are reserved for maintenance, for each byte of destage. Under uniform
     // overwrites and the usual garbage allowance, collection reads two and writes one.
     double maintenance_factor = 4;
-    // How many times a request of maintenance counts in its window. It starts at full speed, so a
-    // whole window of it would delay the guests.
-    double maintenance_window_weight = 4;
-    // These replace the last two for maintenance whose urgency is zero.
-    double deferred_maintenance_factor = 0.5;
-    double deferred_window_weight = 32;
   } pacing;
 
   // PriceController: the queue of a drive.
@@ -51,10 +45,6 @@ struct Tuning {
     // second.
     double growth = 0.15;
     double growth_acceleration = 0.3;
-    double idle_growth = 3;  // Added while responses are not delayed.
-    // A mean transit time this far above the minimum counts as a queue, for queue_memory.
-    Duration queue_delay = std::chrono::milliseconds(4);
-    Duration queue_memory = std::chrono::seconds(10);
   } path;
 
   // ShardMonitor: the event loop of a host shard.
@@ -66,8 +56,6 @@ struct Tuning {
     int min_starved_interval_count = 8;
     double min_request_count = 4;
     double max_latency_factor = 16;
-    // The nth interval without a starved volume raises the limits by n times this fraction.
-    double limit_growth = 0.02;
   } shard;
 };
 

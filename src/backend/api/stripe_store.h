@@ -94,8 +94,6 @@ class StripeStore {
   virtual Future<> delete_stripes(std::vector<StripePointer> stripes) = 0;
 
   virtual StorePolicy get_policy() const = 0;
-  // Scales the reservation of Traffic::kBackground. At one, the guest's writes wait for it.
-  virtual void set_maintenance_urgency(double /*urgency*/) {}
 
   // For the checker. Neither waits for unreachable drives.
   virtual Future<Result<StripeHealth>> verify_stripe(StripePointer stripe) = 0;

@@ -446,7 +446,7 @@ Future<Result<Buffer>> PieceRead::read_rows() {
   {
     const qos::VolumePacer::Turn turn = co_await store_.pacing->acquire_read_turn(
         traffic_, cost_, client_.get_congestion(sources_[piece_.unit_index].location.drive_id));
-    window_cost_ = cost_ * store_.pacing->get_window_weight(traffic_);
+    window_cost_ = cost_ * StorePacer::get_window_weight(traffic_);
     pacer_.occupy_read_window(window_cost_);
     pacer_.start_read();
     prefers_decoding_ = choose_decoding();

@@ -35,27 +35,11 @@ void StorePacer::set_rate(const VolumeRate& rate) {
   update_maintenance_rate();
 }
 
-std::uint64_t StorePacer::get_window_weight(Traffic traffic) const {
-  if (traffic != Traffic::kBackground) {
-    return 1;
-  }
-  const auto& tuning = qos::get_tuning().pacing;
-  return static_cast<std::uint64_t>(std::lerp(
-      tuning.deferred_window_weight, tuning.maintenance_window_weight, get_maintenance_urgency()));
-}
-
-void StorePacer::set_maintenance_urgency(double urgency) {
-  maintenance_urgency_ = urgency;
-  update_maintenance_rate();
-}
-
 void StorePacer::update_maintenance_rate() {
   qos::PacerOptions options = make_pacer_options(rate_.paid_iops, rate_.weight);
   const double cost_per_paid_io =
       (1 + rate_.overhead_ratio) / (kBlocksPerPaidIo * paid_ios_per_block_);
-  const auto& tuning = qos::get_tuning().pacing;
-  const double factor = std::lerp(tuning.deferred_maintenance_factor, tuning.maintenance_factor,
-                                  get_maintenance_urgency());
+  const double factor = qos::get_tuning().pacing.maintenance_factor;
   // The part of the paid rate that the guest spends on reads leaves no garbage.
   const double read_fraction =
       read_meter_.get_rate(loop_.get_time()) / options.paid_iops - rate_.overhead_ratio;
@@ -64,7 +48,7 @@ void StorePacer::update_maintenance_rate() {
       std::clamp(std::max(1 - read_fraction, rate_.destage_share), kMinWriteFraction, 1.0);
   options.paid_iops *= factor * std::min(cost_per_paid_io, 1.0) * write_fraction;
   // Most of its bytes are read, at half the price of a write or less.
-  options.weight *= tuning.maintenance_factor / 2;
+  options.weight *= factor / 2;
   options.min_write_share = 0.5;
   maintenance_.pacer.set_options(options);
 }

@@ -43,6 +43,12 @@ class StorePacer {
     std::uint64_t paid_io_count_;
   };
 
+  // How many times a request counts in its flow's window. Maintenance starts at full speed, so a
+  // whole window of it would delay the guests.
+  static std::uint64_t get_window_weight(Traffic traffic) {
+    return traffic == Traffic::kBackground ? 4 : 1;
+  }
+
   explicit StorePacer(EventLoop& loop) : loop_(loop), guest_(loop), maintenance_(loop) {}
 
   Flow& get_flow(Traffic traffic) {
@@ -50,10 +56,6 @@ class StorePacer {
   }
   qos::VolumePacer& get_guest_pacer() { return guest_.pacer; }
   void set_rate(const VolumeRate& rate);
-  // How many times a request counts in its flow's window.
-  std::uint64_t get_window_weight(Traffic traffic) const;
-  // See StripeStore.
-  void set_maintenance_urgency(double urgency);
 
   // States what the guest paid for blocks that destage is about to write.
   void record_destage(std::span<const Extent> extents);
@@ -74,10 +76,6 @@ class StorePacer {
   BackendThrottling describe_throttling(const qos::CongestionTable& congestion) const;
 
  private:
-  // Maintenance gives way only to a backlog of destage, so it ends soon after an overload.
-  double get_maintenance_urgency() const {
-    return rate_.is_destage_urgent ? maintenance_urgency_ : 1;
-  }
   void update_maintenance_rate();
   Future<qos::RequestTag> charge_in_steps(qos::VolumePacer& pacer, double cost,
                                           qos::Congestion congestion);
@@ -86,7 +84,6 @@ class StorePacer {
 
   EventLoop& loop_;
   VolumeRate rate_;
-  double maintenance_urgency_ = 1;
   std::uint64_t guest_write_count_ = 0;
   double paid_ios_per_block_ = static_cast<double>(kBlockSize) / kPaidIoBytes;  // A recent mean.
   std::uint64_t sampled_block_count_ = 0;

@@ -43,13 +43,6 @@ class VolumeStore final : public PacedStripeStore {
     return confirm_stripe_units(client_, stripe);
   }
   Future<> delete_stripes(std::vector<StripePointer> stripes) override;
-  void set_maintenance_urgency(double urgency) override {
-    // A drive serves maintenance last and has a divisor, but a CPU or a link has neither.
-    const StripeClientContext& client = store_->client;
-    store_->pacing->set_maintenance_urgency(
-        client.congestion.has_path_queue(client.loop.get_time()) ? urgency : 1);
-  }
-
   StorePolicy get_policy() const override;
   Future<Result<StripeHealth>> verify_stripe(StripePointer stripe) override;
   Future<Result<StripeListing>> list_stripes() override;

@@ -35,7 +35,7 @@ qos::Congestion sum_congestion(StripeClientContext& client, const UnitGroup& gro
 Future<bool> wait_for_window(StoreContext& store, Traffic traffic) {
   StorePacer::Flow& flow = store.pacing->get_flow(traffic);
   while (store.pacing->get_write_cost(
-             traffic, flow.unanswered_page_count * store.pacing->get_window_weight(traffic)) >=
+             traffic, flow.unanswered_page_count * StorePacer::get_window_weight(traffic)) >=
          flow.pacer.get_window_cost()) {
     Future<> answer = flow.write_answered.wait();
     Future<> timer = store.client.loop.sleep_for(kMaxWindowDelay);

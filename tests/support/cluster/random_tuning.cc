@@ -16,16 +16,13 @@ RandomTuning::RandomTuning(std::uint64_t seed) {
     ((values = values * generate_percent() / 100), ...);
   };
   auto& [pacing, drive, path, shard] = qos::get_tuning();
-  scale_values(pacing.reserved_window, pacing.spare_window, pacing.maintenance_factor,
-               pacing.maintenance_window_weight, pacing.deferred_maintenance_factor,
-               pacing.deferred_window_weight);
+  scale_values(pacing.reserved_window, pacing.spare_window, pacing.maintenance_factor);
   pacing.reservation_margin = 1 + (pacing.reservation_margin - 1) * generate_percent() / 100;
   scale_values(drive.target_read_delay, drive.target_write_delay, drive.proportional_gain,
                drive.integral_gain, drive.idle_gain, drive.divisor_gain);
-  scale_values(path.gain, path.growth, path.growth_acceleration, path.idle_growth, path.queue_delay,
-               path.queue_memory);
+  scale_values(path.gain, path.growth, path.growth_acceleration);
   scale_values(shard.target_delay, shard.interval, shard.min_starved_interval_count,
-               shard.min_request_count, shard.max_latency_factor, shard.limit_growth);
+               shard.min_request_count, shard.max_latency_factor);
 }
 
 }  // namespace twinblk

@@ -220,7 +220,12 @@ class CollectionRound {
 
   // While collection is behind, the guest may write half of what it frees.
   void update_staging_credit() {
-    if (get_collection_urgency(context_) > 1) {
+    const StorePolicy policy = context_.store.get_policy();
+    const double excess_pages =
+        get_excess_bytes(context_, policy,
+                         get_deferred_allowance(context_, policy) + kMaxExcessAllowance) /
+        get_raw_bytes_per_page(policy);
+    if (excess_pages > kMaxExcessStripeCount * context_.options.stripe_data_page_count) {
       COUNT_PROBE("stripe_volume.collection_behind");
       context_.staging_credit = context_.staging_credit.value_or(0) + freed_page_count_ / 2;
     } else {
@@ -336,14 +341,6 @@ double get_deferred_allowance(const VolumeContext& context, const StorePolicy& p
   }
   return policy.garbage_allowance +
          kDeferralFactor * std::max(policy.garbage_allowance - kIdleGarbageAllowance, 0.0);
-}
-
-double get_collection_urgency(const VolumeContext& context) {
-  const StorePolicy policy = context.store.get_policy();
-  return get_excess_bytes(context, policy, get_deferred_allowance(context, policy)) /
-         (kMaxExcessAllowance * get_live_raw_bytes(context, policy) +
-          kMaxExcessStripeCount * context.options.stripe_data_page_count *
-              get_raw_bytes_per_page(policy));
 }
 
 bool is_collectable(const VolumeContext& context, const LiveStripe& stripe, TimePoint now) {

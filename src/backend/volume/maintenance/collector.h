@@ -35,7 +35,4 @@ Future<std::vector<Ordinal>> choose_victims(VolumeContext& context, CollectionOp
 // collection cannot continue.
 Future<bool> collect_stripes(VolumeContext& context, std::vector<Ordinal> victims);
 
-// Zero up to the allowance, and one for the garbage at which the guest waits for collection.
-double get_collection_urgency(const VolumeContext& context);
-
 }  // namespace twinblk::stripe

@@ -58,7 +58,6 @@ Future<> MaintenanceScheduler::wait_for_step() {
 }
 
 Future<> MaintenanceScheduler::wait_for_commit_capacity(bool adds_entries) {
-  update_urgency();
   // Undersized stripes stay if they are unreadable, or merging them would take space (B8).
   const std::uint64_t max_step_count = step_count_ + kMaxAwaitedStepCount;
   while (context_.failure.is_ok() &&
@@ -75,7 +74,6 @@ Future<> MaintenanceScheduler::wait_for_commit_capacity(bool adds_entries) {
 
 Future<Status> MaintenanceScheduler::collect_before_release() {
   ++release_count_;
-  update_urgency();
   const absl::Cleanup end_release = [this] { --release_count_; };
   // The step in progress may have begun before this call.
   co_await wait_for_step();
@@ -94,7 +92,6 @@ Future<> MaintenanceScheduler::run_maintenance() {
   co_await load_map(context_);
   while (context_.failure.is_ok()) {
     update_idle_state();
-    update_urgency();
     Future<> change = context_.changed.wait();
     const bool has_worked = co_await run_step();
     ++step_count_;
@@ -179,22 +176,6 @@ double MaintenanceScheduler::choose_garbage_allowance() {
       get_excess_bytes(context_, policy, policy.garbage_allowance) > 0 &&
       !context_.options.collection_throttle->try_start_round(context_.loop.get_time());
   return is_collection_deferred_ ? deferred_allowance : policy.garbage_allowance;
-}
-
-void MaintenanceScheduler::update_urgency() {
-  const auto normalize_count = [](std::uint64_t count, std::uint64_t start, std::uint64_t limit) {
-    return static_cast<double>(std::max(count, start) - start) / static_cast<double>(limit - start);
-  };
-  const std::uint64_t threshold = get_checkpoint_threshold();
-  const double urgency =
-      std::max({normalize_count(context_.records.size(), kCheckpointRecordCount, kMaxRecordCount),
-                normalize_count(context_.count_undersized_stripes(), kCheckpointUndersizedCount,
-                                kMaxUndersizedCount),
-                normalize_count(context_.count_replayed_entries(), threshold,
-                                std::min(kMaxEntryCount, kMaxThresholdMultiple * threshold)),
-                get_collection_urgency(context_)});
-  const bool is_awaited = release_count_ > 0 || is_cluster_full();
-  context_.store.set_maintenance_urgency(is_awaited ? 1 : std::min(urgency, 1.0));
 }
 
 void MaintenanceScheduler::update_idle_state() {

@@ -26,8 +26,6 @@ class MaintenanceScheduler {
   Future<bool> collect_garbage();
   // For the next round. It sets is_collection_deferred_.
   double choose_garbage_allowance();
-  // Tells the store how near the volume is to any limit that delays its commits.
-  void update_urgency();
   void update_idle_state();
   bool is_idle() const;
   bool is_cluster_full() const;
