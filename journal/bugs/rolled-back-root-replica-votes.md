@@ -16,12 +16,12 @@ constructed from the code, each reproduce that in under 30 ms.
 | Skip unless the source's shard has a load error | By reading: a shard cannot recognize a missing mount, or a drive that moved to another shard |
 | Chosen: the replica never skips, as in the model check. The manager evicts a member whose node runs with a new drive, no unloadable drive and no silent shard | All tests pass |
 
-For the second, every active member merges all other active members after each new version of the group.
+**The second schedule is open.** Two fixes passed its test, which is in 325b60fc, and both were removed with that test.
 
-An old disk together with the replacement of every other in-sync drive still ends in a refusal. No current copy
-is left to catch up from, and the anchor detects it.
+| Fix | Tests that then failed |
+|---|---|
+| 325b60fc: merge all active members after each version of the group | `MoveUnderLoadOtherSeedTest`, `CatchUpBetweenEquallySlowDevices*`, `ReservationsHoldOnDisksWithQuota/Writes` |
+| b187ad4a: merge each once in a drive's session. It misses a source that gains newer roots later | `FlattenRateTest`, `GoodputReturnsAfterFaults`, `FullBackendFaultTest/6` |
 
-Merging at every version rewrote all roots twice on each member, also at a cluster's start, and three rate tests then
-missed their limits: `MoveUnderLoadOtherSeedTest`, `CatchUpBetweenEquallySlowDevices*` and `ReservationsHoldOnDisksWithQuota/Writes`.
-A member now merges each other member once in each session of its own drive, since only a restart can roll it back. The three pass unchanged.
-The extra writes were few, so the cause was probably the changed schedule: those tests have no margin.
+The merges write little, so the cause is probably the changed schedule: the product has no margin in those tests. Give it that margin, and then restore the first fix.
+Unfinished changes towards it are in b4f00dad (drives and exports) and 9a335100 (rates).

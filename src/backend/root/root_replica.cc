@@ -232,7 +232,6 @@ Future<> RootReplica::follow_version() {
       co_await catch_up();
       caught_up_session_id_ = session_id;
     }
-    co_await merge_active_members();
   }
 }
 
@@ -269,25 +268,8 @@ Future<> RootReplica::catch_up() {
   COUNT_PROBE("stripe_root.caught_up");
 }
 
-// If all in-sync members were rolled back together, a member that returns has the only current
-// roots. Each return changes the group's version. A rollback ends this drive's session, so one
-// merge of each member in a session suffices.
-Future<> RootReplica::merge_active_members() {
-  std::vector<Future<bool>> merges;
-  for (const proto::RootReplicaAddress& source :
-       list_other_members({proto::GroupMember::IN_SYNC, proto::GroupMember::JOINING})) {
-    if (merge_session_ids_[DriveId{source.drive_id()}] != drive_.get_session_id()) {
-      merges.push_back(merge_source(source));
-    }
-  }
-  for (Future<bool>& merge : merges) {
-    co_await merge;
-  }
-}
-
 Future<bool> RootReplica::merge_source(proto::RootReplicaAddress source) {
   Backoff backoff = kReplicaBackoff;
-  const std::uint64_t session_id = drive_.get_session_id();
   bool was_authoritative = false;
   std::uint64_t after_volume_id = 0;
   while (true) {
@@ -305,7 +287,6 @@ Future<bool> RootReplica::merge_source(proto::RootReplicaAddress source) {
       was_authoritative = page->is_authoritative();
     }
     if (!page->has_more()) {
-      merge_session_ids_[DriveId{source.drive_id()}] = session_id;
       co_return was_authoritative;
     }
     after_volume_id = page->slots().rbegin()->volume_id();

@@ -59,7 +59,6 @@ class RootReplica {
 
   Future<> follow_version();
   Future<> catch_up();
-  Future<> merge_active_members();
   // Returns whether the source was authoritative when the merge began.
   Future<bool> merge_source(proto::RootReplicaAddress source);
   Future<> hand_over_slots();
@@ -71,8 +70,6 @@ class RootReplica {
   std::uint64_t persisted_version_ = 0;
   // The session in which it caught up, or for a former member, handed its slots over.
   std::uint64_t caught_up_session_id_ = 0;
-  // For each source, the session of this drive in which it was last merged completely.
-  std::map<DriveId, std::uint64_t> merge_session_ids_;
   std::map<std::uint64_t, proto::RootSlot> slots_;  // By volume id, with the unsynced updates.
   std::map<std::uint64_t, Refusals> refusals_;      // By volume id.
   Future<> version_task_;
