@@ -20,6 +20,11 @@ def find_holder_pid(cluster: LocalCluster, host: str = "host0") -> int | None:
     return None
 
 
+def wait_for_exit(holder_pid: int | None) -> None:
+    assert holder_pid is not None
+    wait_until(lambda: not os.path.exists(f"/proc/{holder_pid}/exe"), "the holder exits")
+
+
 def kill_holder(cluster: LocalCluster, host: str = "host0") -> None:
     pid = find_holder_pid(cluster, host)
     assert pid is not None

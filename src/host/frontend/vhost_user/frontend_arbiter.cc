@@ -27,7 +27,18 @@ void FrontendArbiter::add_frontend(Frontend& frontend) {
   frontends_.push_back(frontend);
 }
 
-void FrontendArbiter::remove_frontend(const Frontend& frontend) {
+void FrontendArbiter::resume_stopped_frontend(const Frontend& frontend) {
+  if (absent_ && frontend.state->has_started_ring && frontend.started_ring_count == 0 &&
+      is_absent_frontend(frontend)) {
+    absent_.reset();
+    last_served_ = &frontend;
+    store_record();
+    released_.notify_all();
+  }
+}
+
+void FrontendArbiter::remove_frontend(Frontend& frontend) {
+  frontend.is_removed = true;
   if (last_served_ == &frontend) {
     last_served_ = nullptr;
     remove_record();
@@ -49,20 +60,22 @@ void FrontendArbiter::store_record() {
   }
 }
 
+bool FrontendArbiter::is_absent_frontend(const Frontend& frontend) const {
+  const bool is_reset = frontend.state->has_new_inflight_region && !frontend.state->is_waiting &&
+                        absent_->has_same_process(frontend.record);
+  return absent_->has_same_device(frontend.record) || is_reset;
+}
+
 bool FrontendArbiter::acquire_ring(const Frontend& frontend) {
+  if (frontend.is_removed) {
+    return false;
+  }
   if (served_ring_count_ > 0 && last_served_ != &frontend) {
     frontend.state->is_waiting = true;
     return false;
   }
-  if (absent_ && absent_->has_started_rings) {
-    const FrontendRecord& record = frontend.record;
-    const bool is_same_device =
-        absent_->pid == record.pid && absent_->inflight_inode == record.inflight_inode;
-    const bool is_reset = frontend.state->has_new_inflight_region && !frontend.state->is_waiting &&
-                          absent_->has_same_process(record);
-    if (!is_same_device && !is_reset) {
-      return false;
-    }
+  if (absent_ && absent_->has_started_rings && !is_absent_frontend(frontend)) {
+    return false;
   }
   absent_.reset();
   frontend.state->is_waiting = false;
@@ -101,8 +114,9 @@ Future<> FrontendArbiter::expire_absent_frontend() {
       return absent.has_same_process(frontend.record) && frontend.state->has_sent_message &&
              frontend.connection_time < timeout_start;
     });
-    if (has_stopped_rings ||
-        (absent.pid == 0 ? start_time_ < timeout_start : !absent.is_process_running())) {
+    // There is no record once the process has exited, or a holder has seen its connection close.
+    if (has_stopped_rings || !load_frontend_record(record_path_) ||
+        (absent.pid == 0 && start_time_ < timeout_start)) {
       absent_.reset();
       remove_record();
       released_.notify_all();
@@ -118,6 +132,13 @@ std::string FrontendArbiter::describe_problem() const {
   bool is_expected = absent_ && absent_->has_started_rings;
   const Frontend* waiting = nullptr;
   for (const Frontend& frontend : frontends_) {
+    if (!frontend.blocking_error.is_ok()) {
+      return fmt::format(
+          "the QEMU with pid={} is blocked, because it may be a migration's destination and its "
+          "connection failed before its memory was confirmed: {}; kill that QEMU, and for a "
+          "migration run `volume migrate --abort` and resume the VM on the source",
+          frontend.record.pid, frontend.blocking_error);
+    }
     if (frontend.refused_ring_count > 0) {
       return fmt::format(
           "the vhost-user guest with pid={} is refused, because it migrated while its disk was "

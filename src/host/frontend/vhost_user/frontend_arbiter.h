@@ -20,6 +20,8 @@ struct Frontend : internal::ListHook {
   std::size_t started_ring_count = 0;  // Served or waiting.
   std::size_t halted_ring_count = 0;
   std::size_t refused_ring_count = 0;  // See SplitRing::start_ring(). One stops all rings.
+  bool is_removed = false;
+  Status blocking_error;  // Why a possible migration destination gets no reply any more.
 };
 
 // Serves one frontend of an export at a time: the first to start a ring, until it has stopped all
@@ -30,7 +32,11 @@ class FrontendArbiter {
 
   void add_frontend(Frontend& frontend);
   // Call it if the connection has closed, and not if the server is destroyed.
-  void remove_frontend(const Frontend& frontend);
+  // The frontend acquires no ring afterwards, so the arbiter keeps no pointer to it.
+  void remove_frontend(Frontend& frontend);
+  // Call it for a connection that a holder has handed over. If that is the previous process's
+  // frontend, and it has stopped its rings meanwhile, others need not wait for it.
+  void resume_stopped_frontend(const Frontend& frontend);
   void remove_record();
 
   // Call these for each ring. After false, try again after wait_for_release().
@@ -57,6 +63,7 @@ class FrontendArbiter {
   std::string describe_problem() const;
 
  private:
+  bool is_absent_frontend(const Frontend& frontend) const;
   Future<> expire_absent_frontend();
   void store_record();
 

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/eventfd.h>
+#include <sys/stat.h>
 
 #include "host/frontend/vhost_user/ring/block_request.h"
 #include "host/frontend/vhost_user/ring/inflight_tracker.h"
@@ -95,11 +96,7 @@ Status FrontendConnection::start_serving() {
     RETURN_IF_ERROR(consume_message());
   }
   reader_ = MessageReader(/*should_peek=*/true);
-  const int offset = 0;
-  if (setsockopt(get_socket(), SOL_SOCKET, SO_PEEK_OFF, &offset, sizeof(offset)) != 0) {
-    return make_system_error(ErrorCode::kInvalidArgument, "set", "SO_PEEK_OFF");
-  }
-  return {};
+  return set_peek_offset(get_socket(), 0);
 }
 
 // The socket's peek offset is the part of the answered message that is still in it.
@@ -164,6 +161,14 @@ const Setting* FrontendConnection::find_setting(SettingSlot slot) const {
 bool FrontendConnection::has_setting(MessageType type) const {
   const auto entry = settings_.lower_bound({type});
   return entry != settings_.end() && entry->first.type == type;
+}
+
+std::uint64_t FrontendConnection::get_inflight_inode() const {
+  struct stat file_status{};
+  if (const Setting* setting = find_setting({kSetInflightRegion}); setting && setting->descriptor) {
+    fstat(setting->descriptor->get(), &file_status);
+  }
+  return file_status.st_ino;
 }
 
 Result<std::shared_ptr<SharedMapping>> FrontendConnection::map_setting_file(
@@ -231,6 +236,8 @@ ReplyResult FrontendConnection::apply_message(const Message& message) {
 Status FrontendConnection::record_message(const Message& message) {
   switch (message.header.type) {
     case kSetOwner:
+      forget_stopped_device();
+      return {};
     case kResetOwner:
     case kSetLogDescriptor:
       return {};
@@ -296,6 +303,22 @@ Status FrontendConnection::record_setting(const Message& message, std::size_t de
   RETURN_IF_ERROR(setting);
   change_setting({message.header.type, index}, *std::move(setting));
   return {};
+}
+
+// QEMU sets up a device that is plugged again like a new one, but on the same connection.
+void FrontendConnection::forget_stopped_device() {
+  if (has_setting(kSetRingKick)) {
+    return;
+  }
+  for (const auto& [slot, setting] : Settings(settings_)) {
+    if (!(slot < SettingSlot{kSetInflightRegion})) {
+      change_setting(slot, {});
+    }
+  }
+  ConnectionState& state = get_state();
+  state.has_started_ring = false;
+  state.has_lost_log = false;
+  state.device_status = 0;
 }
 
 Status FrontendConnection::record_features(const Message& message, std::uint64_t offered_features) {

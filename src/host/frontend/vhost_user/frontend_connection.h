@@ -69,7 +69,8 @@ class FrontendConnection {
                         bool is_accepted = true);
 
   // True while each reply carries this end of the socket. QEMU keeps that descriptor, so it sees no
-  // close when the servers end, and cannot resume its guest unchecked. Do not shut the socket down.
+  // close when the servers end, and cannot resume its guest unchecked. Do not shut the socket down
+  // or reject a message, because QEMU resumes the guest after either.
   bool is_pinned() const;
 
   int get_socket() const { return find_setting({kSocketSetting})->descriptor->get(); }
@@ -86,6 +87,8 @@ class FrontendConnection {
     return value.is_ok() ? *value : T();
   }
   bool has_setting(MessageType type) const;
+  // Returns zero without an inflight region.
+  std::uint64_t get_inflight_inode() const;
   // Returns null without a setting of `type`, which is kSetInflightRegion or kSetLogBase.
   Result<std::shared_ptr<SharedMapping>> map_setting_file(MessageType type) const;
   // Returns the settings that have changed since the previous call.
@@ -96,6 +99,7 @@ class FrontendConnection {
   template <typename Payload>
   Status record_setting(const Message& message, std::size_t descriptor_count,
                         std::uint32_t index = 0);
+  void forget_stopped_device();
   Status record_features(const Message& message, std::uint64_t offered_features);
   Status record_ring_eventfd(const Message& message);
   Status record_memory_table(const Message& message);

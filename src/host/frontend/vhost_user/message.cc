@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <utility>
 
 namespace twinblk::vhost_user {
 namespace {
@@ -62,6 +63,14 @@ Result<FileDescriptor> duplicate_descriptor(int descriptor) {
     return make_system_error(ErrorCode::kInternal, "duplicate", "a file descriptor");
   }
   return duplicate;
+}
+
+Status set_peek_offset(int socket, std::size_t offset) {
+  const auto value = static_cast<int>(offset);
+  if (setsockopt(socket, SOL_SOCKET, SO_PEEK_OFF, &value, sizeof(value)) != 0) {
+    return make_system_error(ErrorCode::kInvalidArgument, "set", "SO_PEEK_OFF");
+  }
+  return {};
 }
 
 bool is_trusted_peer(int socket) {
@@ -127,7 +136,24 @@ Result<bool> MessageReader::receive_available(int socket) {
       message_.payload.resize(message_.header.payload_bytes);
     }
   }
+  if (should_peek_ && !message_.descriptors.empty()) {
+    RETURN_IF_ERROR(drop_later_descriptors(socket));
+  }
   return true;
+}
+
+// A peek returns the descriptors of the first queued segment that has any, even if it copies none
+// of that segment's bytes. It never continues past that segment, so a peek that passes the end of
+// this message proves that the descriptors belong to a later one.
+Status MessageReader::drop_later_descriptors(int socket) {
+  std::array<char, sizeof(MessageHeader) + kMaxPayloadBytes + 1> bytes{};
+  RETURN_IF_ERROR(set_peek_offset(socket, 0));
+  const ssize_t size_bytes =
+      recv(socket, bytes.data(), received_bytes_ + 1, MSG_DONTWAIT | MSG_PEEK);
+  if (std::cmp_greater(size_bytes, received_bytes_)) {
+    message_.descriptors.clear();
+  }
+  return set_peek_offset(socket, received_bytes_);
 }
 
 Message MessageReader::take_message() {

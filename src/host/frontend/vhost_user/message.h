@@ -50,13 +50,15 @@ struct Message {
 Result<std::vector<MemoryRegion>> decode_memory_table(const Message& message);
 
 Result<FileDescriptor> duplicate_descriptor(int descriptor);
+Status set_peek_offset(int socket, std::size_t offset);
 // True if the peer of the Unix socket runs as root or as this process's user.
 bool is_trusted_peer(int socket);
 
 // Assembles the messages of one Unix socket, without blocking.
 class MessageReader {
  public:
-  // With `should_peek` the bytes stay in the socket, which must have SO_PEEK_OFF.
+  // With `should_peek` the bytes stay in the socket, which must have SO_PEEK_OFF. Remove each
+  // message from the socket before receiving the next.
   explicit MessageReader(bool should_peek = false) : should_peek_(should_peek) {}
 
   // Returns true if a message is complete, and false if the socket has no more data for now.
@@ -66,6 +68,7 @@ class MessageReader {
 
  private:
   Result<std::size_t> receive_bytes(int socket, std::span<char> output);
+  Status drop_later_descriptors(int socket);
 
   bool should_peek_;
   Message message_;

@@ -1,8 +1,8 @@
 #include "host/frontend/vhost_user/session.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/epoll.h>
-#include <sys/stat.h>
 
 #include <filesystem>
 #include <map>
@@ -52,22 +52,27 @@ class Session {
   }
 
   ~Session() {
-    if ((device_.shared.has_ended && !connection_.is_pinned()) || !device_.failure.is_ok()) {
+    if ((device_.shared.has_ended || !device_.failure.is_ok()) && !connection_.is_pinned()) {
       held_->close_connection();
     }
   }
 
   Future<Status> serve_frontend() {
-    Future<> failed = device_.failed.get_future();
-    const Future<> announcements = announce_growth();
-    Future<Status> receiver = receive_messages();
-    co_await wait_for_any(failed, receiver);
-    if (receiver.is_ready()) {
-      device_.fail_device(receiver.take_value());
+    {
+      Future<> failed = device_.failed.get_future();
+      const Future<> announcements = announce_growth();
+      Future<Status> receiver = receive_messages();
+      co_await wait_for_any(failed, receiver);
+      if (receiver.is_ready()) {
+        device_.fail_device(receiver.take_value());
+      }
     }
     device_.shared.arbiter.remove_frontend(device_.frontend);
     state_.reported_size_bytes = 0;
     publish_guest_size();
+    if (connection_.is_pinned()) {
+      co_await block_frontend();
+    }
     co_return device_.failure;
   }
 
@@ -76,6 +81,7 @@ class Session {
 
  private:
   Future<Status> receive_messages();
+  Future<> block_frontend();
   Future<Result<std::optional<Reply>>> handle_message(Message& message);
   Future<Status> receive_handover(Message& message);
   Status restore_device();
@@ -125,7 +131,7 @@ Future<Status> Session::receive_messages() {
     if (status.is_ok()) {
       co_await held_->share_settings();
       status = connection_.finish_message(message.header, *std::move(reply));
-    } else if (!adopted_) {
+    } else if (!adopted_ && !connection_.is_pinned()) {
       std::ignore = connection_.finish_message(message.header, std::nullopt, /*is_accepted=*/false);
     }
     if (!status.is_ok()) {
@@ -133,6 +139,15 @@ Future<Status> Session::receive_messages() {
                            to_integer(message.header.type), status);
     }
     co_await device_.shared.loop.yield();
+  }
+}
+
+// The frontend gets no further reply, so its guest cannot run before its memory is confirmed.
+Future<> Session::block_frontend() {
+  queues_.clear();
+  device_.frontend.blocking_error = device_.failure;
+  while (!socket_->has_poll_event(POLLRDHUP)) {
+    co_await socket_->wait_for_event();
   }
 }
 
@@ -203,6 +218,7 @@ Status Session::restore_device() {
     }
   }
   resume_earlier_connection();
+  device_.shared.arbiter.resume_stopped_frontend(device_.frontend);
   publish_guest_size();
   return {};
 }
@@ -275,6 +291,14 @@ void Session::publish_guest_size() {
 Status Session::configure_device(Message& message) {
   using enum MessageType;
   switch (message.header.type) {
+    case kSetOwner:
+      if (!connection_.has_setting(kSetRingKick)) {
+        queues_.clear();
+        device_.log.set_mapping(nullptr);
+        device_.inflight_region.reset();
+        install_memory({});
+      }
+      return {};
     case kSetFeatures:
       device_.features = *message.decode_payload<std::uint64_t>();
       device_.log.set_enabled((device_.features & kFeatureLogAll) != 0);
@@ -372,9 +396,7 @@ Status Session::set_shared_file(const Message& message) {
     return {};
   }
   device_.inflight_region = *mapping;
-  struct stat file_status{};
-  fstat(message.descriptors.front().get(), &file_status);
-  device_.frontend.record.inflight_inode = file_status.st_ino;
+  device_.frontend.record.inflight_inode = connection_.get_inflight_inode();
   return {};
 }
 

@@ -21,6 +21,9 @@ struct FrontendRecord {
   bool has_same_process(const FrontendRecord& other) const {
     return pid != 0 && pid == other.pid && start_ticks == other.start_ticks;
   }
+  bool has_same_device(const FrontendRecord& other) const {
+    return pid == other.pid && inflight_inode == other.inflight_inode;
+  }
   bool is_process_running() const;
   // Returns a kAddMemoryRegion message for each of `regions`. It opens the process's own
   // descriptors, which needs the permission to trace it.

@@ -1,6 +1,7 @@
 #include "host/frontend/vhost_user/holder/unserved_connection.h"
 
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <cstring>
 
@@ -62,6 +63,27 @@ std::optional<UnservedConnection> UnservedConnection::take_over(ConnectionId id,
   return UnservedConnection(id, *std::move(connection));
 }
 
+UnservedConnection::UnservedConnection(ConnectionId id, FrontendConnection connection)
+    : id_(id),
+      connection_(std::move(connection)),
+      frontend_(identify_frontend(connection_.get_socket())) {
+  frontend_.inflight_inode = connection_.get_inflight_inode();
+}
+
+std::string UnservedConnection::get_export_path() const {
+  const auto& path = connection_.get_state().export_path;
+  return {path.data(), strnlen(path.data(), path.size())};
+}
+
+std::string UnservedConnection::get_record_path() const {
+  return get_export_path() + std::string(kFrontendRecordSuffix);
+}
+
+bool UnservedConnection::is_recorded_frontend() const {
+  const std::optional<FrontendRecord> record = load_frontend_record(get_record_path());
+  return record && record->has_same_device(frontend_) && connection_.get_state().has_started_ring;
+}
+
 bool UnservedConnection::make_progress(bool should_find_host) {
   if (host_socket_.is_valid()) {
     if (continue_handover()) {
@@ -72,7 +94,12 @@ bool UnservedConnection::make_progress(bool should_find_host) {
   }
   // This precedes every handover, so no message is partly applied then.
   if (!answer_messages().is_ok()) {
-    shutdown(connection_.get_socket(), SHUT_RDWR);
+    if (has_poll_event(connection_.get_socket(), POLLRDHUP) && is_recorded_frontend()) {
+      unlink(get_record_path().c_str());
+    }
+    if (!connection_.is_pinned()) {
+      shutdown(connection_.get_socket(), SHUT_RDWR);
+    }
     return false;
   }
   if (should_find_host) {
@@ -129,9 +156,7 @@ Result<std::optional<Reply>> UnservedConnection::stop_ring(const Message& messag
 }
 
 void UnservedConnection::start_handover() {
-  const auto& path = connection_.get_state().export_path;
-  const Result<SocketAddress> address =
-      make_unix_address({path.data(), strnlen(path.data(), path.size())});
+  const Result<SocketAddress> address = make_unix_address(get_export_path());
   Result<FileDescriptor> socket = open_stream_socket(AF_UNIX);
   if (address.is_ok() && socket.is_ok() &&
       connect(socket->get(), address->get_pointer(), address->size_bytes) == 0 &&

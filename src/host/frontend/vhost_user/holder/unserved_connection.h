@@ -3,8 +3,10 @@
 #include <poll.h>
 
 #include <optional>
+#include <string>
 
 #include "host/frontend/vhost_user/frontend_connection.h"
+#include "host/frontend/vhost_user/holder/frontend_record.h"
 
 namespace twinblk::vhost_user {
 
@@ -22,9 +24,11 @@ class UnservedConnection {
   pollfd get_poll_request() const;
 
  private:
-  UnservedConnection(ConnectionId id, FrontendConnection connection)
-      : id_(id), connection_(std::move(connection)) {}
+  UnservedConnection(ConnectionId id, FrontendConnection connection);
 
+  std::string get_export_path() const;
+  std::string get_record_path() const;
+  bool is_recorded_frontend() const;
   Status answer_messages();
   Result<std::optional<Reply>> stop_ring(const Message& message);
   void start_handover();
@@ -33,6 +37,7 @@ class UnservedConnection {
 
   ConnectionId id_;
   FrontendConnection connection_;
+  FrontendRecord frontend_;  // As the last host knew it, before any later reset of the device.
   bool has_partial_message_ = false;
   // During a handover, in which neither process reads the frontend's socket.
   FileDescriptor host_socket_;
