@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import contextvars
 import dataclasses
 import time
 import tomllib
@@ -20,6 +21,7 @@ ERROR_DETAILS = get_message_class("twinblk.admin.v1.ErrorDetails")
 # Each attempt also gets the time that the call has taken so far, so that a slow one completes.
 FIRST_ATTEMPT_TIMEOUT_SECONDS = 5.0
 RETRY_DELAY_SECONDS = 0.05
+QUERY_TIMEOUT_SECONDS = 15.0
 CHANNEL_OPTIONS = [
     ("grpc.enable_http_proxy", 0),
     ("grpc.enable_retries", 0),  # The retry filter of gRPC 1.51 can abort the process.
@@ -30,6 +32,11 @@ CHANNEL_OPTIONS = [
 # A method's name, and the fields of its request.
 Command = tuple[str, dict[str, Any]]
 
+# A server sets it for each call that it handles. Once it returns false, no further request is sent,
+# so no command binds to a state from after its caller has left.
+IS_CALLER_WAITING: contextvars.ContextVar[Callable[[], bool]] = contextvars.ContextVar(
+    "is_caller_waiting", default=lambda: True)
+
 
 class ApiError(Exception):
     def __init__(self, code: StatusCode, message: str, is_from_manager: bool = False) -> None:
@@ -39,13 +46,15 @@ class ApiError(Exception):
 
     def is_transient(self) -> bool:
         """If true, the call may have taken effect."""
-        return self.code in (StatusCode.UNAVAILABLE, StatusCode.DEADLINE_EXCEEDED)
+        return self.code in (
+            StatusCode.UNAVAILABLE, StatusCode.DEADLINE_EXCEEDED, StatusCode.CANCELLED)
 
 
 @dataclasses.dataclass
 class _CallState:
     deadline: float
     has_abandoned_attempt: bool = False
+    is_cancellable: bool = True
 
 
 def _convert_error(error: Any, manager_name: str) -> ApiError:
@@ -58,17 +67,11 @@ def _convert_error(error: Any, manager_name: str) -> ApiError:
 
 
 class Client:
-    """Thread-safe. Every method raises ApiError.
+    """Thread-safe. Every method raises ApiError."""
 
-    `run_blocking(function, *arguments)` runs each call into gRPC, which would otherwise block all
-    green threads of an eventlet process.
-    """
-
-    def __init__(self, config_path: Path, timeout_seconds: float = 120,
-                 run_blocking: Callable[..., Any] = lambda function, *rest: function(*rest)):
+    def __init__(self, config_path: Path, timeout_seconds: float = 120):
         self.config_path = config_path.absolute()
         self._timeout_seconds = timeout_seconds
-        self._run_blocking = run_blocking
         try:
             config = tomllib.loads(config_path.read_text(encoding="utf-8-sig"))
             self._managers = [(entry["name"], entry["address"]) for entry in config["managers"]]
@@ -80,7 +83,7 @@ class Client:
             raise ApiError(StatusCode.FAILED_PRECONDITION,
                            f"{config_path} is not a client configuration: {error!r}") from error
         self._manager_index = 0
-        # A channel serves one call at a time: under eventlet its locks are not thread-safe.
+        # A channel serves one call at a time, so that a failed call can close it.
         self._idle_channels: list[list[Any]] = [[] for _ in self._managers]
 
     def call_method(self, method: str, **fields: Any) -> Message:
@@ -138,17 +141,19 @@ class Client:
         with contextlib.suppress(ApiError):
             self._call_available_manager(
                 ("BindCommand", {"ended_command_id": command_id}),
-                _CallState(time.monotonic() + FIRST_ATTEMPT_TIMEOUT_SECONDS))
+                _CallState(time.monotonic() + FIRST_ATTEMPT_TIMEOUT_SECONDS, is_cancellable=False))
 
     def _call_available_manager(self, command: Command, state: _CallState) -> Message:
         start_time = time.monotonic()
         while True:
+            if state.is_cancellable and not IS_CALLER_WAITING.get()():
+                raise ApiError(StatusCode.CANCELLED, f"the caller has left before {command[0]}")
             index, now = self._manager_index, time.monotonic()
             timeout_seconds = min(
                 state.deadline - now, FIRST_ATTEMPT_TIMEOUT_SECONDS + now - start_time)
-            result = self._run_blocking(self._call_manager, index, command, timeout_seconds)
+            result = self._call_manager(index, command, timeout_seconds)
             if not isinstance(result, ApiError):
-                return result
+                return self._find_complete_view(command, result, index, state)
             state.has_abandoned_attempt |= result.is_transient()
             if result.code == StatusCode.UNAVAILABLE:
                 self._manager_index = (index + 1) % len(self._managers)
@@ -157,6 +162,19 @@ class Client:
             if not result.is_transient() or time.monotonic() + reserve_seconds > state.deadline:
                 raise result
             time.sleep(RETRY_DELAY_SECONDS)
+
+    def _find_complete_view(self, command: Command, response: Message, first_index: int,
+                            state: _CallState) -> Message:
+        """Repeats a query on the other managers if the one that has answered is cut off."""
+        if getattr(response, "has_partial_view", False):
+            for count in range(1, len(self._managers)):
+                index = (first_index + count) % len(self._managers)
+                other = self._call_manager(index, command, min(
+                    state.deadline - time.monotonic(), QUERY_TIMEOUT_SECONDS))
+                if not isinstance(other, ApiError) and not other.has_partial_view:
+                    self._manager_index = index
+                    return other
+        return response
 
     def _call_manager(self, index: int, command: Command, timeout_seconds: float) -> Message:
         """Returns the response or an ApiError."""

@@ -25,6 +25,9 @@ class Capacity(NamedTuple):
 
 def fetch_capacity(client: Client) -> Capacity:
     status = client.call_method("GetStatus")
+    if status.has_partial_view or not status.is_metadata_available:
+        raise ApiError(StatusCode.UNAVAILABLE,
+                       f"no manager can determine the capacity: {'; '.join(status.problems)}")
     free_bytes = status.storage_size_bytes - status.storage_allocated_bytes
     return Capacity(int(status.storage_size_bytes * status.storage_data_fraction),
                     int(free_bytes * status.storage_data_fraction),
@@ -56,27 +59,38 @@ def delete_snapshot(client: Client, name: str) -> None:
         client.call_method("DeleteSnapshot", name=name)
 
 
+def is_complete(volume: Message | None) -> bool:
+    return volume is not None and bool(volume.state != "incomplete")
+
+
+def delete_incomplete_volume(client: Client, name: str) -> None:
+    with ignore_not_found():
+        client.change_volume(
+            name, lambda volume: None if is_complete(volume) else ("DeleteVolume", {}))
+
+
+def abandon_clones(client: Client, requests: Mapping[str, dict[str, Any]], token: str) -> None:
+    """Removes what a failed clone_volumes() has left, except complete clones."""
+    for source, fields in requests.items():
+        delete_incomplete_volume(client, fields["name"])
+        delete_snapshot(client, f"{source}@{CLONE_SNAPSHOT_PREFIX}{token}")
+
+
 def clone_volumes(client: Client, requests: Mapping[str, dict[str, Any]], token: str) -> None:
     """Clones each source in `requests` at one instant, with its CreateVolume fields.
 
     `token` names the temporary snapshots. A repeated call with it completes an interrupted one.
     """
     snapshots = {source: f"{source}@{CLONE_SNAPSHOT_PREFIX}{token}" for source in requests}
-    if all(find_object(client, "ShowVolume", fields["name"]) for fields in requests.values()):
-        # The snapshots are deleted only when every clone is complete.
-        requests = {source: fields for source, fields in requests.items()
-                    if find_object(client, "ShowSnapshot", snapshots[source])}
-    else:
-        client.call_method("CreateSnapshots", names=snapshots.values())
-    failure = None
     try:
-        for source, fields in requests.items():
-            client.call_method("CreateVolume", snapshot=snapshots[source], **fields)
+        if not all(is_complete(find_object(client, "ShowVolume", fields["name"]))
+                   for fields in requests.values()):
+            client.call_method("CreateSnapshots", names=snapshots.values())
+            for source, fields in requests.items():
+                client.call_method("CreateVolume", snapshot=snapshots[source], **fields)
     except ApiError as error:
-        if error.is_transient():
-            raise
-        failure = error
+        if not error.is_transient():
+            abandon_clones(client, requests, token)
+        raise
     for name in snapshots.values():
         delete_snapshot(client, name)
-    if failure:
-        raise failure

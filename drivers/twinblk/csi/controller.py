@@ -13,7 +13,7 @@ from twinblk.csi.validation import (
 from twinblk.protocol import Message
 from twinblk.volumes import (
     CLONE_SNAPSHOT_PREFIX, GIB, RATE_KEYS, clone_volumes, delete_snapshot, fetch_capacity,
-    find_object, parse_rates)
+    find_object, is_complete, parse_rates)
 
 CAPABILITIES = (
     "CREATE_DELETE_VOLUME", "PUBLISH_UNPUBLISH_VOLUME", "LIST_VOLUMES", "GET_CAPACITY",
@@ -107,7 +107,7 @@ class Controller:
                 if key in request.parameters}}
             if source_name:
                 clone_volumes(self._client, {source_name: fields}, token)
-            elif not (existing and parent) or find_object(self._client, "ShowSnapshot", parent):
+            elif not (parent and is_complete(existing)):  # Its snapshot may have been deleted.
                 self._client.call_method("CreateVolume", snapshot=parent, **fields)
         return {"volume": {"volume_id": name, "capacity_bytes": size_bytes,
                            "content_source": source if parent else None}}

@@ -10,8 +10,6 @@ from grpc import StatusCode
 
 from twinblk.client import ApiError
 
-BLKID_NOTHING_FOUND = 2
-
 
 def run_program(*arguments: object, accepted_exit_code: int = 0,
                 error_code: StatusCode = StatusCode.INTERNAL) -> str:
@@ -68,20 +66,12 @@ def unmount_path(path: Path) -> None:
         run_program("umount", path)
 
 
-def ensure_file_system(device: Path, file_system_type: str, may_format: bool) -> None:
-    """Formats only a device that has no signature and starts with zeroes."""
-    output = run_program("blkid", "--probe", "--output", "export", device,
-                         accepted_exit_code=BLKID_NOTHING_FOUND)
-    if f"TYPE={file_system_type}" in output.splitlines():
-        return
-    # blkid also finds nothing after a read error, or in a damaged superblock.
-    with device.open("rb") as file:
-        has_data = any(file.read(4096))
-    if output or has_data or not may_format:
-        raise ApiError(StatusCode.FAILED_PRECONDITION,
-                       f"the volume has no {file_system_type} file system, and is not formatted "
-                       f"because it has other data or is read-only; blkid found {output.split()}")
-    run_program(f"mkfs.{file_system_type}", "-q", device)
+def has_bind_mount(device: Path) -> bool:
+    """True if the device's node is mounted somewhere, as for a block publication."""
+    output = run_program("findmnt", "--json", "--list", "--output", "TARGET,FSROOT")
+    return any(Path(mount["fsroot"]).name == device.name
+               and find_mounted_device(Path(mount["target"])) == device
+               for mount in json.loads(output)["filesystems"])
 
 
 def grow_file_system(device: Path) -> None:

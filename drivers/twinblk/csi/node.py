@@ -9,6 +9,7 @@ from grpc import StatusCode
 
 from twinblk.client import ApiError, Client, ignore_not_found
 from twinblk.csi import mounts
+from twinblk.csi.formatting import ensure_file_system
 from twinblk.csi.validation import (
     FILE_SYSTEM_TYPES, PendingOperations, check_capabilities, is_reader_only, parse_volume_id,
     require_fields)
@@ -21,6 +22,16 @@ def parse_path(text: str) -> Path:
     if not text.startswith("/") or "\0" in text:
         raise ApiError(StatusCode.INVALID_ARGUMENT, f"path={text!r} is not an absolute path")
     return Path(text)
+
+
+def check_same_access(device: Path, is_read_only: bool) -> None:
+    """The read-only device has a page cache of its own, which no write to `device` invalidates."""
+    other_device = device if is_read_only else mounts.find_loop_device(device)
+    if other_device and mounts.has_bind_mount(other_device):
+        raise ApiError(StatusCode.FAILED_PRECONDITION,
+                       f"the block volume is published with readonly={not is_read_only}; a "
+                       "read-only publication would not see the writes of a writable one, so give "
+                       "all of its pods the same value of readOnly")
 
 
 class Node:
@@ -79,7 +90,8 @@ class Node:
                 return
             if not mount:
                 is_read_only = is_reader_only(capability)
-                mounts.ensure_file_system(device, file_system_type, may_format=not is_read_only)
+                ensure_file_system(device, request.publish_context["nbd_uri"], file_system_type,
+                                   may_format=not is_read_only)
                 # A clone has its source's UUID.
                 flags = ["nouuid" if file_system_type == "xfs" else "defaults",
                          *capability.mount.mount_flags, *(["ro"] if is_read_only else [])]
@@ -95,6 +107,11 @@ class Node:
                 mounts.unmount_path(path)
                 if read_only_device := mounts.find_loop_device(device):
                     mounts.run_program("losetup", "--detach", read_only_device)
+            elif (device := mounts.find_mounted_device(path)) and (
+                    mounts.read_backing_path(device) == Path("/")):
+                # Its file was unmounted while it was in use.
+                mounts.unmount_path(path)
+                mounts.run_program("losetup", "--detach", device)
             self._run_volume_command("unmap", request.volume_id)
 
     def publish_volume(self, request: Message) -> None:
@@ -112,10 +129,13 @@ class Node:
                                f"volume {request.volume_id} is not staged with this access type "
                                f"at staging_target_path={request.staging_target_path!r}")
             is_read_only |= mounts.is_mounted_read_only(source)
+            if is_block and not mounts.find_mount(target):
+                check_same_access(device, is_read_only)
             if is_block and is_read_only:
                 # A read-only mount of a device node would still allow writes to the device.
                 device = mounts.find_loop_device(device) or Path(mounts.run_program(
                     "losetup", "--find", "--show", "--read-only", "--direct-io=on", device))
+                mounts.run_program("blockdev", "--flushbufs", device)
             if mounted_device := mounts.find_mounted_device(target):
                 if (mounted_device, mounts.is_mounted_read_only(target)) != (device, is_read_only):
                     raise ApiError(StatusCode.ALREADY_EXISTS,

@@ -15,7 +15,7 @@ from typing import Any
 
 import grpc
 
-from twinblk.client import ApiError, Client
+from twinblk.client import IS_CALLER_WAITING, ApiError, Client
 from twinblk.csi.controller import Controller
 from twinblk.csi.node import Node
 from twinblk.protocol import VERSION, Message, Method, get_methods
@@ -42,6 +42,7 @@ class Identity:
 
 def make_handler(method: Method, handle_request: Callable[[Message], Any]) -> Any:
     def handle_call(request: Message, context: Any) -> Message:
+        IS_CALLER_WAITING.set(context.is_active)
         try:
             return method.response_class(**(handle_request(request) or {}))
         except (ApiError, OSError) as error:

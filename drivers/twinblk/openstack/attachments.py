@@ -27,17 +27,15 @@ def disconnect_host(client: Client, name: str, host: str) -> None:
         if volume.migration_phase in OPEN_PHASES and host == volume.migration_destination:
             return "AbortMigration", {}
         if volume.migration_phase in OPEN_PHASES and host == volume.migration_source:
-            return "CommitMigration", {}
-        # An interrupted detach has cleared attached_host, but may not have fenced it yet.
-        return ("DetachVolume", {}) if volume.attached_host in (host, "") else None
-
-    def choose_migration_end(volume: Message) -> Command | None:
-        # Until the destination writes, the source could take the volume back.
-        if volume.migration_phase == "moved" and host == volume.migration_source:
-            return "AttachVolume", {"host": volume.attached_host, "force": True}
+            # After a commit, a write of the source could take the volume back.
+            return "AttachVolume", {"host": volume.migration_destination, "force": True,
+                                    "keep_migration_export": True}
+        # An interrupted call has changed attached_host, but may not have fenced `host` yet.
+        if volume.attached_host in (host, ""):
+            return "DetachVolume", {}
+        if volume.lease_holder == host:
+            return "AttachVolume", {"host": volume.attached_host}
         return None
 
     with ignore_not_found():
-        volume = client.change_volume(name, choose_command)
-        if volume and choose_migration_end(volume):
-            client.change_volume(name, choose_migration_end)
+        client.change_volume(name, choose_command)

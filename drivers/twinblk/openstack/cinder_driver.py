@@ -1,26 +1,33 @@
 """The Cinder volume driver. The names and parameters of its public methods are Cinder's."""
 
 import contextlib
+import time
 import uuid
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from cinder import coordination, exception, interface, objects, utils
+from cinder import coordination, db, exception, interface, objects, utils
 from cinder.context import get_admin_context
 from cinder.image import image_utils
 from cinder.volume import configuration, driver, volume_types, volume_utils
-from eventlet import tpool
 from oslo_config import cfg
 
 from twinblk import protocol
-from twinblk.client import ApiError, Client
+from twinblk.client import ApiError, Client, ignore_not_found
 from twinblk.openstack import HOST_KEY, PROTOCOL
 from twinblk.openstack.attachments import connect_host, disconnect_host
 from twinblk.volumes import (
-    CLONE_SNAPSHOT_PREFIX, GIB, clone_volumes, delete_snapshot, fetch_capacity, parse_rates)
+    CLONE_SNAPSHOT_PREFIX, GIB, abandon_clones, clone_volumes, delete_snapshot, fetch_capacity,
+    parse_rates)
+from twinblk.worker_client import WorkerClient
 
 PROJECT_LABEL = "openstack/project"
+UPLOAD_SNAPSHOT_PREFIX = "upload-"
+# In a volume's admin metadata: the host of a connection that no attachment record has. Cinder never
+# terminates such a connection.
+PENDING_HOST_KEY = "twinblk_pending_host"
+SCHEDULER_POLL_INTERVAL_SECONDS = 0.5
 OPTIONS = [
     cfg.StrOpt("twinblk_config", default="/etc/twinblk/cinder/client.toml",
                help="The client configuration, with a volume-operator certificate."),
@@ -54,6 +61,34 @@ def list_migration_sources(volume: Any) -> list[str]:
     is_reserved = any(not attachment.connector for attachment in attachments)
     is_one_instance = len(instance_ids) == 1 and None not in instance_ids
     return list_connected_hosts(volume) if is_reserved and is_one_instance else []
+
+
+def list_reservations(volume: Any) -> set[str]:
+    return {attachment.id for attachment in read_attachments(volume) if not attachment.connector}
+
+
+def end_pending_connection(client: Client, volume: Any) -> None:
+    """Undoes a failed or interrupted call. The caller has the volume's lock."""
+    context = get_admin_context()
+    if host := db.volume_admin_metadata_get(context, volume.id).get(PENDING_HOST_KEY):
+        if host not in list_connected_hosts(volume):
+            disconnect_host(client, volume.name, host)
+        db.volume_admin_metadata_delete(context, volume.id, PENDING_HOST_KEY)
+
+
+def record_pending_connection(volume: Any, host: str) -> None:
+    db.volume_admin_metadata_update(get_admin_context(), volume.id, {PENDING_HOST_KEY: host}, False)
+
+
+def is_creation_abandoned(volume: Any, timeout_seconds: float) -> bool:
+    """After a failed attempt, waits until the scheduler has chosen a backend or given up."""
+    deadline = time.monotonic() + timeout_seconds
+    while time.monotonic() < deadline:
+        current = objects.Volume.get_by_id(get_admin_context(read_deleted="yes"), volume.id)
+        if current.host or current.status not in ("creating", "downloading"):
+            return not current.host
+        time.sleep(SCHEDULER_POLL_INTERVAL_SECONDS)
+    return False
 
 
 def read_rates(volume_type_id: str, size_gib: int) -> dict[str, int]:
@@ -97,13 +132,20 @@ class TwinblkDriver(driver.BaseVD):  # type: ignore[misc]
         except ApiError as error:
             raise exception.VolumeBackendAPIException(data=f"{error.code.name}: {error}") from error
 
+    @contextlib.contextmanager
+    def _lock_connections(self, volume: Any) -> Iterator[Client]:
+        with coordination.COORDINATOR.get_lock(f"twinblk-{volume.id}"), \
+                self._use_client() as client:
+            end_pending_connection(client, volume)
+            yield client
+
     def _call_method(self, method: str, **fields: Any) -> protocol.Message:
         with self._use_client() as client:
             return client.call_method(method, **fields)
 
     def do_setup(self, context: Any) -> None:
-        self._client: Client = Client(Path(self.configuration.twinblk_config),
-                                      self.configuration.twinblk_timeout_seconds, tpool.execute)
+        self._client: Client = WorkerClient(
+            Path(self.configuration.twinblk_config), self.configuration.twinblk_timeout_seconds)
 
     def check_for_setup_error(self) -> None:
         self._call_method("GetLiveness")
@@ -148,13 +190,22 @@ class TwinblkDriver(driver.BaseVD):  # type: ignore[misc]
             try:
                 clone_volumes(client, requests, token)
             except ApiError:
-                # Cinder does not repeat the call that would delete them.
-                for source in requests:
-                    delete_snapshot(client, f"{source}@{CLONE_SNAPSHOT_PREFIX}{token}")
+                abandon_clones(client, requests, token)  # Cinder may not repeat the call.
                 raise
 
     def delete_volume(self, volume: Any) -> None:
-        self._call_method("DeleteVolume", name=volume.name)
+        # After a failed creation Cinder clears the host, schedules the next attempt, and only then
+        # calls this. That attempt has the same name, on any backend of this cluster.
+        if not volume.host and not is_creation_abandoned(
+                volume, self.configuration.twinblk_timeout_seconds):
+            return
+        with self._lock_connections(volume) as client:
+            self._delete_upload_snapshots(client, volume)
+            client.call_method("DeleteVolume", name=volume.name)
+            if volume.source_volid:
+                with contextlib.suppress(exception.VolumeNotFound):
+                    source = objects.Volume.get_by_id(get_admin_context(), volume.source_volid)
+                    delete_snapshot(client, f"{source.name}@{CLONE_SNAPSHOT_PREFIX}{volume.id}")
 
     def extend_volume(self, volume: Any, new_size: int) -> None:
         self._call_method("UpdateVolume", name=volume.name, size_bytes=new_size * GIB,
@@ -178,7 +229,8 @@ class TwinblkDriver(driver.BaseVD):  # type: ignore[misc]
         return False  # A revert is atomic.
 
     def revert_to_snapshot(self, context: Any, volume: Any, snapshot: Any) -> None:
-        self._call_method("RevertVolume", name=volume.name, snapshot_name=snapshot.name)
+        with self._lock_connections(volume) as client:
+            client.call_method("RevertVolume", name=volume.name, snapshot_name=snapshot.name)
 
     # The cluster has no group objects, so Cinder's generic code does the other group operations.
     def create_group_snapshot(self, context: Any, group_snapshot: Any,
@@ -205,27 +257,40 @@ class TwinblkDriver(driver.BaseVD):  # type: ignore[misc]
     def copy_image_to_volume(self, context: Any, volume: Any, image_service: Any,
                              image_id: str) -> None:
         host = self._get_local_host()
-        with image_utils.temporary_file() as path, self._use_client() as client:
+        with image_utils.temporary_file() as path:
             image_utils.fetch_to_raw(
                 context, image_service, image_id, path, self.configuration.volume_dd_blocksize,
                 size=volume.size, run_as_root=False)
-            try:
-                export = client.call_method("AttachVolume", name=volume.name, host=host)
-                copy_raw_image(path, export.nbd_uri, "-n")
-            finally:
-                disconnect_host(client, volume.name, host)
+            with self._lock_connections(volume) as client:
+                record_pending_connection(volume, host)
+                try:
+                    export = client.call_method("AttachVolume", name=volume.name, host=host)
+                    copy_raw_image(path, export.nbd_uri, "-n")
+                finally:
+                    end_pending_connection(client, volume)
+
+    def _delete_upload_snapshots(self, client: Client, volume: Any) -> None:
+        """Cinder runs one upload of a volume at a time, and reports none that a restart ends."""
+        with ignore_not_found():
+            for snapshot in list(client.iterate_snapshots(volume.name)):
+                if snapshot.snapshot.startswith(UPLOAD_SNAPSHOT_PREFIX):
+                    for host in snapshot.attached_hosts:
+                        client.call_method("DetachSnapshot", name=snapshot.name, host=host)
+                    delete_snapshot(client, snapshot.name)
 
     def copy_volume_to_image(self, context: Any, volume: Any, image_service: Any,
                              image_meta: Any) -> None:
         host = self._get_local_host()
-        name = f"{volume.name}@upload-{uuid.uuid4()}"
+        name = f"{volume.name}@{UPLOAD_SNAPSHOT_PREFIX}{uuid.uuid4()}"
         with image_utils.temporary_file() as path:
-            with contextlib.ExitStack() as cleanup:
-                cleanup.callback(self._call_method, "DeleteSnapshot", name=name)
-                self._call_method("CreateSnapshots", names=[name])
-                cleanup.callback(self._call_method, "DetachSnapshot", name=name, host=host)
-                export = self._call_method("AttachSnapshot", name=name, host=host)
-                copy_raw_image(export.nbd_uri, path)
+            with self._use_client() as client:
+                self._delete_upload_snapshots(client, volume)
+                try:
+                    client.call_method("CreateSnapshots", names=[name])
+                    export = client.call_method("AttachSnapshot", name=name, host=host)
+                    copy_raw_image(export.nbd_uri, path)
+                finally:
+                    self._delete_upload_snapshots(client, volume)
             volume_utils.upload_volume(
                 context, image_service, image_meta, path, volume, run_as_root=False)
 
@@ -236,18 +301,21 @@ class TwinblkDriver(driver.BaseVD):  # type: ignore[misc]
 
     def initialize_connection(self, volume: Any, connector: dict[str, Any],
                               initiator_data: Any = None) -> dict[str, Any]:
-        with coordination.COORDINATOR.get_lock(f"twinblk-{volume.id}"), \
-                self._use_client() as client:
+        reservations = list_reservations(volume)
+        with self._lock_connections(volume) as client:
+            record_pending_connection(volume, connector[HOST_KEY])
             export = connect_host(
                 client, volume.name, connector[HOST_KEY], list_migration_sources(volume))
+            if reservations and not reservations & list_reservations(volume):
+                raise exception.InvalidVolume(reason="the attachment was deleted during the call")
+            db.volume_admin_metadata_delete(get_admin_context(), volume.id, PENDING_HOST_KEY)
         return {"driver_volume_type": PROTOCOL,
                 "data": {"volume_id": volume.id, "nbd_uri": export.nbd_uri,
                          "vhost_user_socket": export.vhost_user_socket}}
 
     def terminate_connection(self, volume: Any, connector: dict[str, Any] | None,
                              **kwargs: Any) -> None:
-        with coordination.COORDINATOR.get_lock(f"twinblk-{volume.id}"), \
-                self._use_client() as client:
+        with self._lock_connections(volume) as client:
             if connector is None:  # An administrator's forced detach from every host.
                 client.call_method("DetachVolume", name=volume.name)
                 return
@@ -263,4 +331,10 @@ class TwinblkDriver(driver.BaseVD):  # type: ignore[misc]
         """The hosts restore their exports."""
 
     def remove_export(self, context: Any, volume: Any) -> None:
-        """terminate_connection ends the export."""
+        """Cinder also calls it after a failed initialize_connection, which this undoes."""
+        with self._lock_connections(volume):
+            pass
+
+    def clear_download(self, context: Any, volume: Any) -> None:
+        """Cinder calls it at its start, for an image copy that it has interrupted."""
+        self.remove_export(context, volume)

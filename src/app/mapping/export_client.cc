@@ -5,23 +5,40 @@
 #include <thread>
 
 namespace twinblk {
+namespace {
 
-Result<NbdHandle> connect_to_export(const std::string& nbd_uri) {
+constexpr int kConnectPollIntervalMs = 100;
+// A guest's request connects again after it, unless the export has ended.
+constexpr Duration kHandshakeTimeout = std::chrono::seconds(10);
+
+}  // namespace
+
+Result<NbdHandle> connect_to_export(const std::string& nbd_uri, TimePoint deadline) {
   NbdHandle handle(nbd_create(), nbd_close);
-  if (handle == nullptr ||
-      nbd_set_uri_allow_transports(handle.get(), LIBNBD_ALLOW_TRANSPORT_UNIX) != 0 ||
-      nbd_connect_uri(handle.get(), nbd_uri.c_str()) != 0) {
+  bool has_failed = handle == nullptr ||
+                    nbd_set_uri_allow_transports(handle.get(), LIBNBD_ALLOW_TRANSPORT_UNIX) != 0 ||
+                    nbd_aio_connect_uri(handle.get(), nbd_uri.c_str()) != 0;
+  while (!has_failed && nbd_aio_is_connecting(handle.get()) != 0) {
+    if (get_current_time() > deadline) {
+      return make_error(ErrorCode::kTimeout, "the host has not answered on {}; check that it runs",
+                        nbd_uri);
+    }
+    has_failed = nbd_poll(handle.get(), kConnectPollIntervalMs) < 0;
+  }
+  if (has_failed || nbd_aio_is_ready(handle.get()) == 0) {
+    const char* cause = nbd_get_error();
     return make_error(ErrorCode::kUnavailable,
                       "cannot connect to {} ({}); the volume must be attached to a running host on "
                       "this machine",
-                      nbd_uri, nbd_get_error());
+                      nbd_uri, cause != nullptr ? cause : "the handshake failed");
   }
   return handle;
 }
 
 Status ExportClient::refresh_size() {
   // NBD reports the size only in the handshake.
-  const Result<NbdHandle> connection = connect_to_export(nbd_uri_);
+  const Result<NbdHandle> connection =
+      connect_to_export(nbd_uri_, get_current_time() + kHandshakeTimeout);
   RETURN_IF_ERROR(connection);
   size_bytes_ = nbd_get_size(connection->get());
   return {};
@@ -57,7 +74,7 @@ Result<NbdHandle> ExportClient::acquire_connection(std::int64_t end_offset) {
       }
     }
   }
-  return connect_to_export(nbd_uri_);
+  return connect_to_export(nbd_uri_, get_current_time() + kHandshakeTimeout);
 }
 
 void ExportClient::wait_before_reconnecting() {

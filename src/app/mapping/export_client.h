@@ -11,13 +11,14 @@
 #include <vector>
 
 #include "base/status.h"
+#include "io/machine.h"
 
 namespace twinblk {
 
 using NbdHandle = std::unique_ptr<nbd_handle, decltype(&nbd_close)>;
 
 // Accepts only the URI of a Unix socket.
-Result<NbdHandle> connect_to_export(const std::string& nbd_uri);
+Result<NbdHandle> connect_to_export(const std::string& nbd_uri, TimePoint deadline);
 
 // A blocking, thread-safe NBD client that waits for a restarting host. Each concurrent request has
 // its own connection.

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <memory>
 
 namespace twinblk {
 namespace {
@@ -79,9 +80,15 @@ Status serve_export_file(ExportClient& client, const std::filesystem::path& path
                                    .fsync = flush_writes,
                                    .init = initialize_file_system,
                                    .fallocate = zero_range};
-  std::array arguments{"twinblk", "-f", path.c_str()};
-  if (fuse_main(static_cast<int>(arguments.size()), const_cast<char**>(arguments.data()),
-                &operations, &client) != 0) {
+  // fuse_main() would unmount the file after a signal. Its loop device would then lose the path by
+  // which it is found.
+  std::array names{"twinblk"};
+  fuse_args arguments{.argc = 1, .argv = const_cast<char**>(names.data())};
+  const std::unique_ptr<fuse, decltype(&fuse_destroy)> file_system(
+      fuse_new(&arguments, &operations, sizeof(operations), &client), fuse_destroy);
+  fuse_opt_free_args(&arguments);
+  if (file_system == nullptr || fuse_mount(file_system.get(), path.c_str()) != 0 ||
+      fuse_loop_mt(file_system.get(), /*clone_fd=*/0) != 0) {
     return make_error(ErrorCode::kIoError, "the FUSE file system at {} has failed", path.string());
   }
   return {};

@@ -35,7 +35,7 @@ Result<VolumeMapping> VolumeMapping::acquire_lock(const std::filesystem::path& s
 
 Result<std::string> VolumeMapping::map_export(
     const std::string& nbd_uri, const std::vector<std::string>& server_arguments) const {
-  RETURN_IF_ERROR(connect_to_export(nbd_uri));
+  RETURN_IF_ERROR(connect_to_export(nbd_uri, deadline_));
   const std::filesystem::path uri_path = directory_ / "nbd_uri";
   if (!find_process(get_server_lock_path()) || read_file(uri_path) != nbd_uri) {
     if (const Status status = remove_device_and_server(); !status.is_ok()) {

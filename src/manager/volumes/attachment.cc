@@ -60,6 +60,17 @@ Future<Status> end_migration(Operation& operation, proto::VolumeView& view) {
   co_return Status();
 }
 
+// Moves the volume to its prepared destination and ends the migration, in one transaction.
+Future<Status> force_migration(Operation& operation, proto::VolumeView& view) {
+  proto::VolumeRecord& volume = *view.mutable_volume();
+  const std::string destination = volume.migration().destination();
+  proto::UpdateLeaseRequest::MigrationStep step;
+  step.set_migration_id(volume.migration().id());
+  step.set_phase(proto::Migration::MOVED);
+  CO_RETURN_IF_ERROR(apply_migration_step(volume, step, destination));
+  co_return co_await end_migration(operation, view);
+}
+
 // Commits the attachment and tells the previous host. `transaction` may hold further comparisons.
 Future<Status> commit_attachment(Operation& operation, proto::VolumeView& view, std::string host,
                                  Transaction transaction) {
@@ -274,7 +285,13 @@ Future<Result<admin::v1::AttachVolumeResponse>> try_attach_any_volume(
   const Result<bool> needs_change =
       check_attachment(operation, volume->get_record(), request.host());
   CO_RETURN_IF_ERROR(needs_change);
-  if (*needs_change) {
+  if (const proto::Migration& migration = volume->get_record().migration();
+      request.force() && request.keep_migration_export() &&
+      migration.phase() == proto::Migration::PREPARED &&
+      migration.destination() == request.host()) {
+    const Status status = co_await force_migration(operation, volume->view);
+    CO_RETURN_IF_ERROR(status);
+  } else if (*needs_change) {
     Status status = co_await complete_root_creation(operation, volume->view);
     CO_RETURN_IF_ERROR(status);
     status = co_await require_master_key(operation.context, volume->get_record());

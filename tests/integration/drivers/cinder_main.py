@@ -30,19 +30,25 @@ def replace_image_service() -> None:
     glance.get_default_image_service = lambda: service
 
 
-def main() -> None:
+def load_cinder() -> None:
     eventlet.monkey_patch()
     importlib.import_module("cinder.objects").register_all()
-    from cinder import rpc, service
+    from cinder import rpc
     from cinder.common import config
-    from cinder.db import migration
     from oslo_log import log
 
     config.CONF(["--config-file", "cinder.conf"], project="cinder")
     log.setup(config.CONF, "cinder")
-    migration.db_sync()
     rpc.init(config.CONF)
     replace_image_service()
+
+
+def main() -> None:
+    load_cinder()
+    from cinder import service
+    from cinder.db import migration
+
+    migration.db_sync()
     service.Service.create(binary="cinder-scheduler").start()
     service.Service.create(binary="cinder-volume", host="cinder@twinblk", service_name="twinblk",
                            coordination=True).start()

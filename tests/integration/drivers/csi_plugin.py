@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 import subprocess
 import uuid
 from pathlib import Path
@@ -17,14 +18,21 @@ EXT4 = {"mount": {}, "access_mode": {"mode": "SINGLE_NODE_WRITER"}}
 XFS = {"mount": {"fs_type": "xfs"}, "access_mode": {"mode": "SINGLE_NODE_WRITER"}}
 
 
+def write_durably(path: Path, data: bytes, offset: int = 0) -> None:
+    with path.open("wb", buffering=0) as file:
+        assert os.pwrite(file.fileno(), data, offset) == len(data)
+        os.fsync(file.fileno())
+
+
 class CsiPlugin:
     """A context manager for the plugin of one host. It removes the remaining devices on exit."""
 
-    def __init__(self, installation: Installation, host: str, role: str) -> None:
+    def __init__(self, installation: Installation, host: str, role: str,
+                 config: Path | None = None) -> None:
         self.host = host
         self.cluster = installation.cluster
         self.directory = installation.root / f"{host}-{role}"
-        self._config = installation.create_config(role)
+        self._config = config or installation.create_config(role)
 
     def __enter__(self) -> CsiPlugin:
         socket_path = self.directory / "csi.sock"
@@ -48,13 +56,14 @@ class CsiPlugin:
         self._process.kill()
         self._process.wait()
 
-    def call_once(self, method: str, **fields: Any) -> Any:
+    def call_once(self, method: str, timeout_seconds: float = COMMAND_TIMEOUT_SECONDS,
+                  **fields: Any) -> Any:
         from twinblk.protocol import get_methods
 
         services = (get_methods(f"csi.v1.{name}") for name in ("Identity", "Controller", "Node"))
         definition = next(methods[method] for methods in services if method in methods)
         return definition.make_stub(self._channel)(
-            definition.request_class(**fields), COMMAND_TIMEOUT_SECONDS, wait_for_ready=True)
+            definition.request_class(**fields), timeout_seconds, wait_for_ready=True)
 
     def call_method(self, method: str, **fields: Any) -> Any:
         """Calls twice, because CSI requires the same result of a retry."""

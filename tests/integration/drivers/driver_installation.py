@@ -1,5 +1,7 @@
 """The drivers' Debian package, unpacked outside the checkout, with a cluster of its own."""
 
+import fcntl
+import struct
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -30,6 +32,15 @@ class Installation(NamedTuple):
         return path
 
 
+def find_server_pid(mapping_directory: Path) -> int:
+    """Returns the mapping's `serve-file` process."""
+    with (mapping_directory / "server.lock").open() as lock_file:
+        query = struct.pack("hhqqi4x", fcntl.F_WRLCK, 0, 0, 0, 0)
+        pid: int = struct.unpack("hhqqi4x", fcntl.fcntl(lock_file, fcntl.F_GETLK, query))[-1]
+    assert pid > 0
+    return pid
+
+
 @contextmanager
 def enter_private_machine() -> Iterator[None]:
     """Gives the caller its own mounts and ports, and no route to another machine."""
@@ -42,7 +53,8 @@ def enter_private_machine() -> Iterator[None]:
 
 
 @contextmanager
-def install_drivers(*cluster_options: object) -> Iterator[Installation]:
+def install_package() -> Iterator[Path]:
+    """Yields the root directory."""
     with (enter_private_machine(), TemporaryDirectory() as directory,
           pytest.MonkeyPatch.context() as patch):
         root = Path(directory)
@@ -51,6 +63,11 @@ def install_drivers(*cluster_options: object) -> Iterator[Installation]:
         patch.setenv("PYTHONPATH", str(root / MODULE_DIRECTORY))
         patch.setenv("PATH", f"{root}/usr/bin:{BINARY.parent}", prepend=":")
         patch.setattr(sys, "path", [str(root / MODULE_DIRECTORY), *sys.path])
-        with LocalCluster(root / "cluster") as cluster:
-            cluster.start(*cluster_options)
-            yield Installation(root, cluster)
+        yield root
+
+
+@contextmanager
+def install_drivers(*cluster_options: object) -> Iterator[Installation]:
+    with install_package() as root, LocalCluster(root / "cluster") as cluster:
+        cluster.start(*cluster_options)
+        yield Installation(root, cluster)

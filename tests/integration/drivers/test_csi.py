@@ -11,7 +11,7 @@ from typing import Any
 
 import pytest
 
-from csi_plugin import BLOCK, EXT4, XFS, CsiPlugin, CsiVolume
+from csi_plugin import BLOCK, EXT4, XFS, CsiPlugin, CsiVolume, write_durably
 from driver_installation import install_drivers
 from local_cluster import GIB, MIB, run_program
 
@@ -29,12 +29,6 @@ def plugins() -> Iterator[Plugins]:
           CsiPlugin(installation, "host0", "read-only") as node,
           CsiPlugin(installation, "host1", "read-only") as other_node):
         yield controller, node, other_node
-
-
-def write_durably(path: Path, data: bytes, offset: int = 0) -> None:
-    with path.open("wb", buffering=0) as file:
-        assert os.pwrite(file.fileno(), data, offset) == len(data)
-        os.fsync(file.fileno())
 
 
 def read_data(path: Path, offset: int = 0) -> bytes:
@@ -203,13 +197,15 @@ def test_block_volume_grows_and_is_never_formatted(plugins: Plugins) -> None:
     volume = CsiVolume(controller, BLOCK)
     target = volume.publish_on_node(node)
     write_durably(target, DATA)
+    volume.expand_on_node(node, target, 64 * MIB)
+    write_durably(target, DATA, 63 * MIB)
+    node.call_method("NodeUnpublishVolume", volume_id=volume.id, target_path=str(target))
     read_only_target = volume.publish_on_node(node, is_read_only=True)
     with pytest.raises(OSError):
         write_durably(read_only_target, bytes(4096))
-    volume.expand_on_node(node, target, 64 * MIB)
-    write_durably(target, DATA, 63 * MIB)
     assert read_data(read_only_target, 63 * MIB) == DATA
-    assert volume.fetch_usage(node, read_only_target)[0].total == 64 * MIB
+    volume.expand_on_node(node, read_only_target, 96 * MIB)
+    assert volume.fetch_usage(node, read_only_target)[0].total == 96 * MIB
     assert controller.get_error_code("DeleteVolume", volume_id=volume.id) == "FAILED_PRECONDITION"
     volume.remove_from_node(node)
     target = volume.publish_on_node(other_node)

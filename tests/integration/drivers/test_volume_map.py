@@ -1,18 +1,18 @@
 """`twinblk volume map` and `unmap`. test_csi.py covers growth, host restarts and fencing."""
 
-import fcntl
 import os
 import signal
-import struct
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
+from driver_installation import find_server_pid
 from local_cluster import MIB, LocalCluster, Volume, run_program
 from namespaces import enter_namespace
 from nbd_client import verify_bytes
+from volume_state import pause_and_wait
 
 
 class Mapping:
@@ -62,11 +62,7 @@ def test_broken_mapping_fails_requests_and_is_replaced(mapping: Mapping, event: 
     if event == "detach":
         mapping.volume.detach()
     else:
-        with (mapping.directory / "server.lock").open() as lock_file:
-            query = struct.pack("hhqqi4x", fcntl.F_WRLCK, 0, 0, 0, 0)
-            pid = struct.unpack("hhqqi4x", fcntl.fcntl(lock_file, fcntl.F_GETLK, query))[-1]
-        assert pid > 0
-        os.kill(pid, signal.SIGKILL)
+        os.kill(find_server_pid(mapping.directory), signal.SIGKILL)
     run_program("dd", f"if={device}", "iflag=direct", "count=1", expected_exit_code=1)
     assert Path(mapping.run_command("map", "--host", "host0")).read_bytes()[:MIB] == data
 
@@ -92,3 +88,16 @@ def test_mapped_destination_waits_for_its_host_and_fails_after_an_abort(
             run_program(*read_command, expected_exit_code=1)
         finally:
             mapping.run_command("unmap")
+
+
+def test_map_ends_at_its_timeout_while_the_host_is_paused(
+    cluster: LocalCluster, tmp_path: Path
+) -> None:
+    mapping = Mapping(cluster.create_volume(MIB).attach("host0"), tmp_path)
+    with enter_namespace("mnt"):
+        pause_and_wait(cluster, ["host0"])
+        try:
+            assert "has not answered" in mapping.run_command(
+                "map", "--nbd-uri", mapping.volume.nbd_uri, "--timeout", "2", expected_exit_code=1)
+        finally:
+            cluster.signal_nodes(["host0"], signal.SIGCONT)
