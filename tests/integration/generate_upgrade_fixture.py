@@ -115,23 +115,25 @@ class FixtureGenerator:
         for name in names:
             self.processes.pop(name).wait()
 
-    def start_cluster(self) -> None:
-        self.cluster.start(*CLUSTER_OPTIONS)
+    def start_cluster(self, options: list[object]) -> None:
+        self.cluster.start(*options)
         self.cluster.stop()
         link_socket_directories(self.cluster.directory)
-        nodes = self.cluster.get_nodes()
-        for name in nodes:
+        for name in self.cluster.get_nodes():
             self.cluster.erase_data_directory(name)
+        self.start_nodes([REFUSED_VOLUME_HOST])
+        self.wait_for_processes()
+
+    def start_nodes(self, stopped_hosts: list[str]) -> None:
         for name in ("etcd0", "manager0"):
             self.cluster.start_node(name)
-        for name, node in nodes.items():
+        for name, node in self.cluster.get_nodes().items():
             if node["role"] in ("host", "storage"):
                 path = Path(node["config_file"])
                 path.write_text(path.read_text().replace(
                     'listen_address = "127.0.0.1', f'listen_address = "{RECORDED_IP_ADDRESS}'))
-                if name != REFUSED_VOLUME_HOST:
+                if name not in stopped_hosts:
                     self.start_process(name)
-        self.wait_for_processes()
 
     def wait_for_processes(self) -> None:
         wait_until(lambda: len(self.cluster.run_json("status")["nodes"]) > len(self.processes),
@@ -251,8 +253,7 @@ class FixtureGenerator:
             self.dirty_writes += [operation for operation in operations
                                   if operation[0] == "write" and operation[2] >= BLOCK_BYTES]
 
-    def crash_cluster(self) -> None:
-        """Writes the manifest, and kills every node before any can react to another's death."""
+    def write_manifest(self, **entries: object) -> None:
         volumes = {}
         for name, volume in self.volumes.items():
             report = volume.get_report()
@@ -260,8 +261,11 @@ class FixtureGenerator:
                              "exports": self.exports.get(name, {}),
                              "operations": self.models[name].operations}
         manifest = {"volumes": volumes, "images": self.cluster.run_json("image", "list"),
-                    "image_operations": self.models["image"].operations}
+                    "image_operations": self.models["image"].operations, **entries}
         (self.cluster.directory / MANIFEST_NAME).write_text(json.dumps(manifest))
+
+    def crash_cluster(self) -> None:
+        """Kills every node before any can react to another's death."""
         for process in self.processes.values():
             process.send_signal(signal.SIGSTOP)
         self.cluster.kill_nodes(["manager0", "etcd0"])
@@ -276,9 +280,9 @@ class FixtureGenerator:
                     f"{path}: presence of {operation} is not {is_expected}; a stall may have "
                     "started a destage, so run the generator again")
 
-    def write_archive(self, archive_path: Path) -> None:
+    def write_archive(self, archive_path: Path, *other_members: str) -> None:
         directory = self.cluster.directory
-        members = ["cluster.json", MANIFEST_NAME, BACKUP_NAME]
+        members = ["cluster.json", MANIFEST_NAME, BACKUP_NAME, *other_members]
         for name in self.cluster.get_nodes():
             shutil.copy(directory / name / "node.toml", directory / name / RELEASED_CONFIG_NAME)
             members += [f"{name}/data", f"{name}/{RELEASED_CONFIG_NAME}"]
@@ -301,12 +305,13 @@ def main() -> None:
     with use_archived_machine(directory), LocalCluster(directory) as cluster:
         generator = FixtureGenerator(cluster)
         try:
-            generator.start_cluster()
+            generator.start_cluster(CLUSTER_OPTIONS)
             generator.write_backend()
             generator.refuse_volume()
             generator.degrade_groups()
             generator.save_read_cache()
             generator.write_logs()
+            generator.write_manifest()
             generator.crash_cluster()
         finally:
             generator.stop_processes(list(generator.processes), signal.SIGKILL)

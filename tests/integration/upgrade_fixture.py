@@ -22,6 +22,9 @@ from nbd_client import connect_nbd, find_data_extents
 RELEASES_DIRECTORY = Path(__file__).parent / "releases"
 MANIFEST_NAME = "manifest.json"
 BACKUP_NAME = "cluster.backup"
+MASTER_KEY_NAME = "master.key"
+REPOSITORY_NAME = "repository"
+PASSWORD_NAME = "repository.password"
 RELEASED_CONFIG_NAME = "released.toml"
 SOCKET_DIRECTORY_PLACEHOLDER = "SOCKET_DIRECTORY"
 # It has been down since the volume "refused" was refused, in the archives that have one.
@@ -160,3 +163,8 @@ def extract_fixture(archive_path: Path, directory: Path) -> dict[str, Any]:
     state_path.write_text(json.dumps(state))
     manifest: dict[str, Any] = json.loads((directory / MANIFEST_NAME).read_text())
     return manifest
+
+
+def make_repository_options(directory: Path) -> list[object]:
+    return ["--repository", f"file://{directory / REPOSITORY_NAME}",
+            "--password-file", directory / PASSWORD_NAME]
