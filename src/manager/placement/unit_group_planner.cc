@@ -156,6 +156,18 @@ class UnitGroupPlanner {
     });
   }
 
+  // The other members' listings miss a unit that one of them has lost in a rollback, so only a
+  // listing of the outgoing member shows that it has nothing of its own (B11).
+  bool is_copied(const Member& outgoing) const {
+    return std::ranges::any_of(group_.members(), [&](const Member& member) {
+      const DriveView& drive = view_.get_drive(member.drive_id());
+      return is_active_member(member) && member.unit_index() == outgoing.unit_index() &&
+             drive.has_all_units(group_) &&
+             std::ranges::count(drive.get_group_status(group_).uncopied_drive_ids(),
+                                outgoing.drive_id()) == 0;
+    });
+  }
+
   void advance_members() {
     const bool has_inactive_member = !std::ranges::all_of(group_.members(), is_active_member);
     const bool is_complete = has_inactive_member && has_all_units(group_, view_);
@@ -178,7 +190,7 @@ class UnitGroupPlanner {
       } else if (drive.record.is_abandoned() ||
                  (is_lost && (is_replacement_complete(member) || drive.is_removed()))) {
         erase_member(edit_group(), member.drive_id());
-      } else if (is_complete || is_needed_as_replacement(member)) {
+      } else if ((is_complete || is_needed_as_replacement(member)) && is_copied(member)) {
         get_member(edit_group(), member.drive_id()).set_state(Member::RELEASED);
       }
     }

@@ -1,6 +1,7 @@
 #include "backend/node/repair/member_repair.h"
 
 #include <bit>
+#include <utility>
 
 #include "base/probe.h"
 
@@ -20,6 +21,14 @@ constexpr Duration kMaxExclusionInterval = 30s;
 constexpr std::size_t kExclusionBatchSize = 256;
 // Under load a group's digests often differ, so listing may take only a small share of the time.
 constexpr Duration kListingIntervalPerEntry = 20us;
+
+MemberMask select_members(const UnitGroup& group, proto::GroupMember::State state) {
+  MemberMask members = 0;
+  for (std::size_t index = 0; index < group.members.size(); ++index) {
+    members |= group.members[index].state == state ? MemberMask{1} << index : 0;
+  }
+  return members;
+}
 
 }  // namespace
 
@@ -48,11 +57,8 @@ bool MemberRepair::needs_listing(const Digests& digests) const {
     return true;
   }
   // Joining and outgoing members always differ, so they count only if the others are too few.
-  MemberMask members = 0;
-  for (std::size_t index = 0; index < group_.members.size(); ++index) {
-    const bool is_in_sync = group_.members[index].state == proto::GroupMember::IN_SYNC;
-    members |= is_in_sync || index == own_index_ ? MemberMask{1} << index : 0;
-  }
+  MemberMask members = select_members(group_, proto::GroupMember::IN_SYNC) | MemberMask{1}
+                                                                                 << own_index_;
   members &= answering_members_;
   if (!covers_completed_writes(group_, members)) {
     members = answering_members_;
@@ -312,14 +318,22 @@ void MemberRepair::describe_member(proto::GroupStatus& status) const {
   bool has_unchecked_entry = false;
   // Otherwise an unreferenced stripe may be a completed write whose commit is yet to come (B7).
   const bool ignores_unreferenced = !entries_.empty() && are_silent_members_in_one_rack();
+  MemberMask uncopied_members = ~(listed_members_ & answering_members_);
+  const UnitMask silent_units = get_member_units(
+      group_, uncopied_members & ~select_members(group_, proto::GroupMember::OUTGOING));
   for (const auto& [id, entry] : entries_) {
     const Duration age = now - entry.discovery_time;
+    uncopied_members |= entry.unit.sources;
+    const bool may_be_complete =
+        std::cmp_greater_equal(
+            std::popcount(get_member_units(group_, entry.unit.sources) | silent_units),
+            group_.code.data_count) ||
+        compute_margin(entry.unit) >= 0;
     if (entry.stage == Stage::kFound) {
       // The check for an exclusion can take long, and the stripe may be committed meanwhile.
-      has_unchecked_entry |=
-          entry.is_overdue ||
-          (age >= kArrivalTimeout && compute_margin(entry.unit) >= 0 &&
-           !context_.drive.find_unit(id) && !context_.drive.was_recently_deleted(id));
+      has_unchecked_entry |= entry.is_overdue || (age >= kArrivalTimeout && may_be_complete &&
+                                                  !context_.drive.find_unit(id) &&
+                                                  !context_.drive.was_recently_deleted(id));
     } else if (entry.stage != Stage::kNeeded || compute_margin(entry.unit) >= 0) {
       ++missing_count;
     } else if (entry.is_unreferenced && ignores_unreferenced) {
@@ -327,6 +341,14 @@ void MemberRepair::describe_member(proto::GroupStatus& status) const {
     } else if (entry.is_overdue || age >= kIncompleteStripeTimeout) {
       ++missing_count;
       lost_count += age >= kLossDelay ? 1 : 0;
+    } else {
+      has_unchecked_entry |= may_be_complete;
+    }
+  }
+  uncopied_members &= select_members(group_, proto::GroupMember::OUTGOING);
+  for (std::size_t index = 0; index < group_.members.size(); ++index) {
+    if ((uncopied_members >> index & 1) != 0 && group_.members[index].unit_index == own_index_) {
+      status.add_uncopied_drive_ids(to_integer(group_.members[index].drive_id));
     }
   }
   status.set_is_caught_up(is_compared_ && !has_unchecked_entry && missing_count == 0);

@@ -1,0 +1,68 @@
+// A member that the managers reach, but some of its peers do not.
+
+#include "server_fixture.h"
+
+namespace twinblk::stripe::testing {
+namespace {
+
+class UnlistedMemberTest : public ServerFixture {
+ protected:
+  void cut_links(const std::string& name, std::initializer_list<const char*> peers) {
+    for (const char* peer : peers) {
+      cluster_->get_fabric().set_partitioned(name, peer, true);
+    }
+  }
+};
+
+// B11. The listings of the other members cover every write only if none of them is rolled back.
+TEST_F(UnlistedMemberTest, LeavingDriveKeepsItsUnitsUntilItsReplacementHasListedThem) {
+  start_three_servers();
+  Drives old_drives = copy_drives();
+  old_drives.erase(0);
+  old_drives.erase(2);
+  cluster_->stop_server(get_server(2));
+  write_blocks({0, 64}, 1);
+  holder_ = nullptr;
+  cut_links("storage0", {"storage1", "storage2", "storage3"});
+  exchange_drives(std::move(old_drives));
+  cluster_->start_server(get_server(2));
+  cluster_->add_server(/*rack_index=*/0);
+  get_server(0).record.set_is_draining(true);
+
+  get_simulator().run_for(30s);
+  EXPECT_FALSE(find_stamp(0, 1).empty());
+  EXPECT_GT(count_groups(0), 0U);
+
+  cluster_->get_fabric().heal_partitions();
+  ASSERT_TRUE(poll_until([&] { return count_groups(0) == 0; }, 60s));
+  cluster_->stop_server(get_server(0));
+  EXPECT_EQ(read_on_new_host({0, 64}), Stamps(64, 1));
+}
+
+// B2.
+TEST_F(UnlistedMemberTest, MemberThatSeesTooFewUnitsToRebuildItsOwnIsNotCaughtUp) {
+  start_cluster({.server_count = 6, .controller = {.replacement_delay = 1h}});
+  cut_links("storage0", {"host0", "storage1", "storage2", "storage3"});
+  write_blocks({0, 2048}, 1);
+  holder_ = nullptr;
+  get_simulator().run_for(5s);
+
+  int written_group_count = 0;
+  const proto::DriveStatus drive = get_drive_status(0);
+  for (const proto::GroupStatus& status : drive.groups()) {
+    const GroupId group_id{status.group_id()};
+    if (get_table().find_group(group_id)->data_count() == 3 &&
+        get_drive(4).get_group_summaries().contains(group_id)) {
+      ++written_group_count;
+      EXPECT_EQ(status.stored_bytes(), 0U);
+      EXPECT_FALSE(status.is_caught_up());
+    }
+  }
+  EXPECT_GT(written_group_count, 0);
+
+  cluster_->get_fabric().heal_partitions();
+  expect_recovery(Stamps(2048, 1));
+}
+
+}  // namespace
+}  // namespace twinblk::stripe::testing
