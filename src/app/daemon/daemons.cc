@@ -37,6 +37,7 @@
 #include "metadata/incarnation.h"
 #include "metrics/metrics_server.h"
 #include "metrics/resource_metrics.h"
+#include "qos/tuning.h"
 
 namespace twinblk {
 namespace {
@@ -258,8 +259,11 @@ Future<Status> serve_host_shard(const HostConfig& config, const ShardedNode& nod
   options.shard.boot_id = machine.boot_id();
   options.shard.earlier_boot_ids = record_boot_id(node.get_state_directory(), machine.boot_id());
   options.shard.hardware_ids = read_hardware_ids();
-  options.shard.max_paid_iops = config.max_paid_iops;
-  options.recent_data_bytes = node.divide_among_shards(options.recent_data_bytes);
+  options.shard.max_paid_iops =
+      config.max_paid_iops.value_or(qos::kHostShardIops * node.get_shard_count());
+  if (config.recent_data_bytes) {
+    options.recent_data_bytes = node.divide_among_shards(*config.recent_data_bytes);
+  }
   const std::unique_ptr<HostBackend> backend =
       back_threads[shard_index % back_threads.size()]->connect_shard(loop);
   auto streaming_network_creation = create_threaded_network(loop, config.node.tls);

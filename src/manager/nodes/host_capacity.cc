@@ -1,5 +1,7 @@
 #include "manager/nodes/host_capacity.h"
 
+#include "metadata/lease/migration_transitions.h"
+
 namespace twinblk {
 
 std::uint64_t get_max_paid_iops(const proto::NodeRecord& node) {
@@ -7,9 +9,11 @@ std::uint64_t get_max_paid_iops(const proto::NodeRecord& node) {
 }
 
 bool uses_host_capacity(const proto::VolumeRecord& volume, const std::string& host) {
+  // Either host of an open migration can come to serve the volume without another check.
+  const proto::Migration& migration = volume.migration();
   return volume.attachment().host() == host ||
-         (volume.migration().phase() == proto::Migration::PREPARED &&
-          volume.migration().destination() == host);
+         (is_migration_open(migration) &&
+          (migration.source() == host || migration.destination() == host));
 }
 
 std::uint64_t sum_attached_paid_iops(const MetadataCache& cache, const std::string& host,

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "manager/status/fleet_survey.h"
+#include "manager/status/manager_visibility.h"
 #include "manager/volumes/volume_catalog.h"
 
 namespace twinblk {
@@ -57,8 +58,11 @@ Future<Result<admin::v1::ListBusiestVolumesResponse>> find_busiest_volumes(Manag
                          request.host());
   }
   const FleetSurvey survey = co_await survey_shards(context, std::move(shards), 0);
+  Future<Status> visibility_check = verify_visibility(context, {}, list_silent_shards(survey));
+  const Status visibility = co_await visibility_check;
 
   admin::v1::ListBusiestVolumesResponse response;
+  response.set_has_partial_view(!visibility.is_ok());
   std::set<std::string> silent_hosts;
   std::vector<Candidate> candidates;
   for (const auto& [shard, host_report] : survey) {

@@ -258,8 +258,8 @@ Future<Result<admin::v1::ClusterStatus>> collect_cluster_status(AdminServices& s
       diagnose_storage_links(context, survey, services.placement.get_table());
   const RedundancyReport backend = co_await backend_check;
   const std::vector<std::string> link_faults = co_await link_check;
-  const Status visibility =
-      co_await verify_visibility(context, list_critical_shards(cache, survey, backend));
+  const Status visibility = co_await verify_visibility(
+      context, list_critical_shards(cache, survey, backend), list_silent_shards(survey));
   const std::vector<Status> member_errors = co_await member_check;
   const std::vector<std::string> expiring_certificates = co_await certificate_check;
   const std::vector<std::string> lagging_replicas = co_await replica_check;

@@ -118,18 +118,35 @@ Status make_visibility_error(const ManagerContext& context, std::string_view cau
 
 }  // namespace
 
-Future<Status> verify_visibility(ManagerContext& context, std::set<ShardId> silent_shards) {
+std::set<ShardId> list_silent_shards(const FleetSurvey& survey) {
+  std::set<ShardId> shards;
+  for (const auto& [shard, report] : survey) {
+    if (!report.is_ok()) {
+      shards.insert(shard);
+    }
+  }
+  return shards;
+}
+
+Future<Status> verify_visibility(ManagerContext& context, std::set<ShardId> silent_shards,
+                                 std::set<ShardId> other_shards) {
   const MetadataCache& cache = context.cache;
   // The operator has declared a removed node lost.
-  std::erase_if(silent_shards, [&cache](const ShardId& shard) {
+  const auto is_removed = [&cache](const ShardId& shard) {
     const proto::NodeRecord* node = cache.find_node(shard.node_name);
     return node == nullptr || node->is_removed();
-  });
-  if (silent_shards.empty()) {
+  };
+  std::erase_if(silent_shards, is_removed);
+  std::erase_if(other_shards, is_removed);
+  const bool is_critical = !silent_shards.empty();
+  if (!is_critical &&
+      (other_shards.empty() || list_first_shards(cache, proto::NODE_ROLE_MANAGER).size() < 2)) {
     co_return Status();
   }
+  const std::set<ShardId> probed_shards =
+      select_sample(is_critical ? silent_shards : other_shards, kMaxProbedShardCount);
   proto::ProbeShardsRequest request;
-  for (const ShardId& shard : select_sample(silent_shards, kMaxProbedShardCount)) {
+  for (const ShardId& shard : probed_shards) {
     proto::ProbeShardsRequest::Shard& entry = *request.add_shards();
     entry.set_node_name(shard.node_name);
     entry.set_shard_index(shard.shard_index);
@@ -142,21 +159,33 @@ Future<Status> verify_visibility(ManagerContext& context, std::set<ShardId> sile
     }
   }
   const auto ping_sample = [&](proto::NodeRole role) {
-    return ping_shards(context, select_sample(list_first_shards(cache, role), kSampleSizePerRole));
+    return ping_shards(
+        context, is_critical ? select_sample(list_first_shards(cache, role), kSampleSizePerRole)
+                             : std::set<ShardId>());
   };
   Future<PingResults> host_pings = ping_sample(proto::NODE_ROLE_HOST);
   Future<PingResults> storage_pings = ping_sample(proto::NODE_ROLE_STORAGE);
+  // A shard that was only too busy for the survey, or has just started, answers every manager.
+  Future<PingResults> own_call =
+      ping_shards(context, is_critical ? std::set<ShardId>() : probed_shards);
+  const PingResults own_pings = co_await own_call;
 
   bool lacks_other_managers = !probes.empty();
   for (auto& entry : probes) {
     Future<Result<proto::ProbeShardsResponse>>& probe = entry.second;
     const Result<proto::ProbeShardsResponse> response = co_await probe;
     lacks_other_managers = lacks_other_managers && !response.is_ok();
-    if (response.is_ok() && !response->reachable_shards().empty()) {
-      co_return make_visibility_error(
-          context, fmt::format("{} did not answer it, but answers {}",
-                               response->reachable_shards(0).node_name(), entry.first));
+    for (int index = 0; response.is_ok() && index < response->reachable_shards_size(); ++index) {
+      const proto::ProbeShardsRequest::Shard& shard = response->reachable_shards(index);
+      const auto ping = own_pings.find({shard.node_name(), shard.shard_index()});
+      if (ping == own_pings.end() || !ping->second.is_ok()) {
+        co_return make_visibility_error(context, fmt::format("{} did not answer it, but answers {}",
+                                                             shard.node_name(), entry.first));
+      }
     }
+  }
+  if (!is_critical) {
+    co_return Status();
   }
   const PingResults hosts = co_await host_pings;
   const PingResults storage_nodes = co_await storage_pings;

@@ -12,8 +12,11 @@ namespace twinblk {
 
 // Fails with kUnavailable, naming the evidence, if the silence of `silent_shards` may be caused by
 // this manager's own network: another manager reaches one of them, or this one reaches too little
-// of the cluster. It takes up to about 2 s, and no time for an empty set.
-Future<Status> verify_visibility(ManagerContext& context, std::set<ShardId> silent_shards);
+// of the cluster. Only the first applies to `other_shards`, whose silence makes nothing critical.
+// It takes up to about 2 s, and no time for empty sets.
+Future<Status> verify_visibility(ManagerContext& context, std::set<ShardId> silent_shards,
+                                 std::set<ShardId> other_shards = {});
+std::set<ShardId> list_silent_shards(const FleetSurvey& survey);
 
 // Answers the other managers' calls of verify_visibility(). `context` outlives `server`.
 void register_visibility_method(ManagerContext& context, RpcServer& server);

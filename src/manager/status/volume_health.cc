@@ -197,9 +197,11 @@ VolumeHealth assess_volume(const MetadataCache& cache, const FleetSurvey& survey
 Future<VolumeHealth> check_volume_health(ManagerContext& context, proto::VolumeRecord volume) {
   const FleetSurvey survey =
       co_await survey_shards(context, list_volume_shards(context.cache, volume), volume.id());
-  const Status visibility =
-      co_await verify_visibility(context, list_decisive_shards(context.cache, survey, volume));
-  co_return assess_volume(context.cache, survey, volume, visibility);
+  const Status visibility = co_await verify_visibility(
+      context, list_decisive_shards(context.cache, survey, volume), list_silent_shards(survey));
+  VolumeHealth health = assess_volume(context.cache, survey, volume, visibility);
+  health.has_partial_view |= !visibility.is_ok();
+  co_return std::move(health);
 }
 
 }  // namespace twinblk

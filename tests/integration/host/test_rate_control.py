@@ -12,6 +12,7 @@ from collections.abc import Iterator
 
 import pytest
 from local_cluster import LocalCluster, Volume, run_program, wait_until
+from nbd_client import write_bytes
 from volume_state import wait_for_report
 
 
@@ -106,3 +107,26 @@ def test_oversubscription_is_reported_until_paid_rate_fits(
         cluster.run("volume", "update", volume.name, "--iops", 200)
         wait_for_reason(volume, "backend_saturated")
         wait_until(lambda: not cluster.run_json("status")["is_oversubscribed"], "the rate fits")
+
+
+def test_source_keeps_its_capacity_while_a_volume_can_return(cluster: LocalCluster) -> None:
+    moved = cluster.create_volume("16MiB", paid_iops=45_000).attach("host0")
+    other = cluster.create_volume("16MiB", paid_iops=45_000)
+    nbd_uri = cluster.run_json("volume", "migrate", moved.name, "--to", "host1")["nbd_uri"]
+    cluster.run("volume", "migrate", moved.name, "--commit")
+    result = cluster.run("volume", "attach", other.name, "--host", "host0", expected_exit_code=1)
+    assert "max_paid_iops=60000" in result.stderr
+    write_bytes(nbd_uri, b"x")
+    wait_until(lambda: moved.get_report()["migration_phase"] == "completed", "it cannot return")
+    other.attach("host0")
+
+
+def test_default_capacity_follows_the_shards_that_run(cluster: LocalCluster) -> None:
+    cluster.kill_nodes(["host0"])
+    config_path = cluster.directory / "host0/node.toml"
+    assert "shards = 1" in config_path.read_text()
+    config_path.write_text(config_path.read_text().replace("shards = 1", "shards = 2"))
+    cluster.start_node("host0")
+    cluster.wait_until_healthy()
+    hosts = {node["name"]: node for node in cluster.run_json("status")["nodes"]}
+    assert hosts["host0"]["max_paid_iops"] == 60_000

@@ -93,6 +93,20 @@ TEST_F(ManagerVisibilityTest, AnotherManagerShowsThatBothHostsOfAVolumeRun) {
   expect_no_false_refusal();
 }
 
+TEST_F(ManagerVisibilityTest, ManagerThatIsCutOffFromOneHostDoesNotBlameIt) {
+  start_scenario();
+  set_links_blocked({mirror}, true);
+  simulator->run_for(5s);
+  const api::ClusterStatus status = *simulator->run_until_ready(get_manager().get_status({}, 8s));
+  EXPECT_TRUE(status.has_partial_view());
+  EXPECT_THAT(status.problems(), Each(Not(HasSubstr("is down"))));
+  api::ShowVolumeRequest show;
+  show.set_name("volume0");
+  EXPECT_TRUE(simulator->run_until_ready(get_manager().show_volume(show, 10s))->has_partial_view());
+  EXPECT_TRUE(
+      simulator->run_until_ready(get_manager().list_busiest_volumes({}, 10s))->has_partial_view());
+}
+
 TEST_F(ManagerVisibilityTest, VolumeWhoseHostsAreSilentToEveryManagerIsRefused) {
   start_scenario();
   cluster->crash_node(*owner, CrashMode::kPowerLoss);

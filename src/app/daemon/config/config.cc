@@ -12,7 +12,6 @@
 #include "app/daemon/config/config_file.h"
 #include "app/daemon/socket_export_factory.h"
 #include "io/machine.h"
-#include "qos/tuning.h"
 
 namespace twinblk {
 namespace {
@@ -210,17 +209,16 @@ HostConfig read_host(const ConfigTable& root) {
   config.socket_group = root.read_optional<gid_t>("socket_group", parse_group);
   config.throttle = read_throttle_limits(root);
   HostOptions& options = config.options;
-  options.recent_data_bytes *= config.node.shard_count;
   read_override(root, "dirty_fraction", options.dirty_fraction,
                 make_real_parser(kMinDirtyFraction, kMaxDirtyFraction));
-  config.max_paid_iops = qos::kHostShardIops * config.node.shard_count;
-  read_override(root, "max_paid_iops", config.max_paid_iops, make_integer_parser(0, kMaxIops));
+  config.max_paid_iops =
+      root.read_optional<std::uint64_t>("max_paid_iops", make_integer_parser(0, kMaxIops));
   read_override(root, "destage_delay", options.destage_delay, parse_duration);
   read_override(root, "slow_request_threshold", options.slow_request_threshold, parse_duration);
   if (options.slow_request_threshold < std::chrono::milliseconds(20)) {
     root.add_error("slow_request_threshold", "it must be at least 20ms");
   }
-  read_override(root, "recent_data_size", options.recent_data_bytes, parse_size);
+  config.recent_data_bytes = root.read_optional<std::uint64_t>("recent_data_size", parse_size);
   return config;
 }
 

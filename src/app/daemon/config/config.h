@@ -65,7 +65,9 @@ struct HostConfig {
   std::optional<gid_t> socket_group;
   ThrottleLimits throttle;
   HostOptions options;
-  std::uint64_t max_paid_iops = 0;    // The default follows the shard count.
+  // The defaults of these two follow the shard count, which the device's label may override.
+  std::optional<std::uint64_t> max_paid_iops;
+  std::optional<std::uint64_t> recent_data_bytes;
   std::uint64_t endurance_bytes = 0;  // Of the cache device. Zero derives it from the size.
 };
 
