@@ -16,6 +16,7 @@ replaces the marker last. A volume that starts with the marker is formatted agai
 cluster is out of reach, because nodes have read-only certificates.
 
 **Test.** `test_volume_with_a_zeroed_first_block_is_not_formatted` and `test_interrupted_format_is_repeated`.
+The second interrupts the new code, so only the script shows the earlier failure.
 
 **Cost.** The package depends on `python3-libnbd`. A format needs temporary space in `/var/tmp` for the file system's
 journal. A volume that an earlier release left half formatted is not repaired, because its in-progress flag cannot be

@@ -16,6 +16,8 @@ from twinblk.csi.validation import (
 from twinblk.protocol import Message
 
 CAPABILITIES = ("STAGE_UNSTAGE_VOLUME", "GET_VOLUME_STATS", "EXPAND_VOLUME")
+# `twinblk volume map` prints it if the requested export works, but the old device is in use.
+BROKEN_MAPPING_MESSAGE = "previous mapping no longer works"
 
 
 def parse_path(text: str) -> Path:
@@ -45,7 +47,28 @@ class Node:
         return json.loads(mounts.run_program(
             "twinblk", "volume", command, name, *options, "--json", "--config",
             self._client.config_path, "--state-directory", self._state_directory,
-            error_code=StatusCode.FAILED_PRECONDITION))
+            # kubelet does not repeat an expansion after FAILED_PRECONDITION.
+            error_code=StatusCode.UNAVAILABLE if command == "map"
+            else StatusCode.FAILED_PRECONDITION))
+
+    def _release_device(self, device: Path, staging_path: Path) -> None:
+        mounts.unmount_path(staging_path)
+        if read_only_device := mounts.find_loop_device(device):
+            mounts.run_program("losetup", "--detach", read_only_device)
+
+    def _map_export(self, name: str, nbd_uri: str, staging_path: Path) -> Path:
+        """Replaces a mapping whose export or server has ended, once no pod uses it."""
+        # A node never attaches, and the URI ends with its attachment. So a node that was fenced
+        # cannot regain the volume.
+        try:
+            result = self._run_volume_command("map", name, f"--nbd-uri={nbd_uri}")
+        except ApiError as error:
+            device = self._find_device(name)
+            if not device or BROKEN_MAPPING_MESSAGE not in str(error):
+                raise
+            self._release_device(device, staging_path)
+            result = self._run_volume_command("map", name, f"--nbd-uri={nbd_uri}")
+        return Path(result["device"])
 
     def _find_device(self, volume_id: str) -> Path | None:
         return mounts.find_loop_device(self._state_directory / parse_volume_id(volume_id) / "disk")
@@ -67,46 +90,45 @@ class Node:
 
     def stage_volume(self, request: Message) -> None:
         require_fields(request, "volume_id", "staging_target_path", "volume_capability")
-        name, path = parse_volume_id(request.volume_id), parse_path(request.staging_target_path)
-        capability = request.volume_capability
+        name = parse_volume_id(request.volume_id)
+        with self._pending.reserve_names(name):
+            self._stage_export(name, request)
+
+    def _stage_export(self, name: str, request: Message) -> None:
+        path, capability = parse_path(request.staging_target_path), request.volume_capability
         check_capabilities([capability], StatusCode.FAILED_PRECONDITION)
         file_system_type = capability.mount.fs_type or FILE_SYSTEM_TYPES[0]
-        with self._pending.reserve_names(name):
-            mount = mounts.find_mount(path)
-            if mount and (capability.HasField("block") or mount["fstype"] != file_system_type
-                          or mounts.find_mounted_device(path) != self._find_device(name)):
-                raise ApiError(StatusCode.ALREADY_EXISTS,
-                               f"{path} has another volume or another access type")
-            try:
-                # A node never attaches, and the URI ends with its attachment. So a node that was
-                # fenced cannot regain the volume.
-                device = Path(self._run_volume_command(
-                    "map", name, f"--nbd-uri={request.publish_context['nbd_uri']}")["device"])
-            except ApiError:
-                self._client.call_method("ShowVolume", name=name)  # Raises NOT_FOUND.
-                require_fields(request, "publish_context")
-                raise
-            if capability.HasField("block"):
-                return
-            if not mount:
-                is_read_only = is_reader_only(capability)
-                ensure_file_system(device, request.publish_context["nbd_uri"], file_system_type,
-                                   may_format=not is_read_only)
-                # A clone has its source's UUID.
-                flags = ["nouuid" if file_system_type == "xfs" else "defaults",
-                         *capability.mount.mount_flags, *(["ro"] if is_read_only else [])]
-                mounts.run_program(
-                    "mount", "-t", file_system_type, "-o", ",".join(flags), device, path)
-            mounts.grow_file_system(device)  # A clone may be larger than its source.
+        mount = mounts.find_mount(path)
+        if mount and (capability.HasField("block") or mount["fstype"] != file_system_type
+                      or mounts.find_mounted_device(path) != self._find_device(name)):
+            raise ApiError(StatusCode.ALREADY_EXISTS,
+                           f"{path} has another volume or another access type")
+        nbd_uri = request.publish_context.get("nbd_uri", "")
+        if not nbd_uri:
+            self._client.call_method("ShowVolume", name=name)  # Raises NOT_FOUND.
+            raise ApiError(StatusCode.INVALID_ARGUMENT, "publish_context has no nbd_uri")
+        try:
+            device = self._map_export(name, nbd_uri, path)
+        except ApiError:
+            self._client.call_method("ShowVolume", name=name)  # Raises NOT_FOUND.
+            raise
+        if capability.HasField("block"):
+            return
+        if not mounts.find_mount(path):
+            is_read_only = is_reader_only(capability)
+            ensure_file_system(device, nbd_uri, file_system_type, may_format=not is_read_only)
+            # A clone has its source's UUID.
+            flags = ["nouuid" if file_system_type == "xfs" else "defaults",
+                     *capability.mount.mount_flags, *(["ro"] if is_read_only else [])]
+            mounts.run_program("mount", "-t", file_system_type, "-o", ",".join(flags), device, path)
+        mounts.grow_file_system(device)  # A clone may be larger than its source.
 
     def unstage_volume(self, request: Message) -> None:
         require_fields(request, "volume_id", "staging_target_path")
         path = parse_path(request.staging_target_path)
         with ignore_not_found(), self._pending.reserve_names(request.volume_id):
             if device := self._find_device(request.volume_id):
-                mounts.unmount_path(path)
-                if read_only_device := mounts.find_loop_device(device):
-                    mounts.run_program("losetup", "--detach", read_only_device)
+                self._release_device(device, path)
             elif (device := mounts.find_mounted_device(path)) and (
                     mounts.read_backing_path(device) == Path("/")):
                 # Its file was unmounted while it was in use.
@@ -121,6 +143,9 @@ class Node:
         is_read_only = request.readonly or is_reader_only(capability)
         is_block, source = capability.HasField("block"), Path(request.staging_target_path)
         with self._pending.reserve_names(request.volume_id):
+            # kubelet does not stage again after a fence if a pod has kept the volume in use.
+            if request.publish_context and source.is_absolute():
+                self._stage_export(parse_volume_id(request.volume_id), request)
             device = self._find_device(request.volume_id)
             if (not device or not source.is_absolute()
                     or mounts.find_mounted_device(source) != (None if is_block else device)):

@@ -108,7 +108,7 @@ class CsiVolume:
         self.attach_to_node(node)
         node.call_method("NodeStageVolume", **self.get_stage_fields(node))
         target = node.directory / f"target-{self.id}-{is_read_only}"
-        node.call_method("NodePublishVolume", **self.get_node_fields(node),
+        node.call_method("NodePublishVolume", **self.get_stage_fields(node),
                          target_path=str(target), readonly=is_read_only)
         return target
 

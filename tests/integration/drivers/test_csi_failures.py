@@ -134,3 +134,36 @@ def test_retry_of_a_failed_clone_confirms_no_incomplete_volume(plugins: Plugins)
 
     with pytest.raises(ApiError):
         clone_volumes(mock.Mock(call_method=call_method), {"source": {"name": "clone"}}, "token")
+
+
+def test_publication_after_a_fence_never_gets_the_old_mount(plugins: Plugins) -> None:
+    controller, node = plugins
+    volume = CsiVolume(controller, EXT4)
+    old_target = volume.publish_on_node(node)
+    write_durably(old_target / "file", DATA)
+    volume.detach_from_node(node)
+    volume.attach_to_node(node)
+    target = node.directory / f"target-{volume.id}-second"
+    fields = {**volume.get_stage_fields(node), "target_path": str(target)}
+
+    assert node.get_error_code("NodePublishVolume", **fields) != "OK"
+
+    node.call_method("NodeUnpublishVolume", volume_id=volume.id, target_path=str(old_target))
+    node.call_method("NodePublishVolume", **fields)
+    assert (target / "file").read_bytes() == DATA
+    write_durably(target / "second", DATA)
+    volume.remove_from_node(node)
+
+
+def test_expansion_during_a_host_restart_fails_with_a_transient_code(plugins: Plugins) -> None:
+    controller, node = plugins
+    volume = CsiVolume(controller, BLOCK)
+    target = volume.publish_on_node(node)
+    node.cluster.kill_nodes([node.host])
+    try:
+        assert node.get_error_code(
+            "NodeExpandVolume", volume_id=volume.id, volume_path=str(target)) == "UNAVAILABLE"
+    finally:
+        node.cluster.start_node(node.host)
+    volume.expand_on_node(node, target, 64 * MIB)
+    volume.remove_from_node(node)
