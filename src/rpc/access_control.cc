@@ -1,6 +1,7 @@
 #include "rpc/access_control.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/probe.h"
 
@@ -73,8 +74,12 @@ Status AccessTable::add_capability(const PeerIdentity& peer,
 }
 
 bool AccessTable::is_current(const DependentVersions::value_type& dependent) const {
+  if (std::cmp_less_equal(dependent.second.revision, listed_revision_) &&
+      !listed_ids_.contains(dependent.first)) {
+    return false;
+  }
   const auto object = objects_.find(dependent.first);
-  return object == objects_.end() || object->second.version <= dependent.second;
+  return object == objects_.end() || object->second.version <= dependent.second.version;
 }
 
 // The threads of a host present capabilities of different ages, so their dependents are merged.
@@ -84,8 +89,9 @@ Status AccessTable::add_reader(const PeerIdentity& peer, const proto::SignedCapa
   RETURN_IF_ERROR(verify_signer(presented));
   DependentVersions& versions = readers_[capability->object_id()][peer.name];
   for (const proto::Capability::Dependent& dependent : capability->dependents()) {
-    std::uint64_t& version = versions[dependent.object_id()];
-    version = std::max(version, dependent.version());
+    Dependent& known = versions[dependent.object_id()];
+    known = {std::max(known.version, dependent.version()),
+             std::max(known.revision, capability->version())};
   }
   absl::erase_if(versions, [this](const auto& dependent) { return !is_current(dependent); });
   return {};
@@ -133,6 +139,24 @@ void AccessTable::raise_version(std::uint64_t object_id, std::uint64_t version) 
   if (Grants& grants = objects_[object_id]; grants.version < version) {
     grants = {version};
   }
+}
+
+void AccessTable::apply_versions(const proto::AccessVersionList& list) {
+  for (int index = 0; index < std::min(list.object_ids_size(), list.versions_size()); ++index) {
+    raise_version(list.object_ids(index), list.versions(index));
+  }
+  // A manager that lags would list ended dependents again.
+  if (!list.reports_removals() || list.revision() < listed_revision_) {
+    return;
+  }
+  if (list.is_complete()) {
+    listed_ids_.clear();
+  }
+  for (const std::uint64_t object_id : list.removed_ids()) {
+    listed_ids_.erase(object_id);
+  }
+  listed_ids_.insert(list.object_ids().begin(), list.object_ids().end());
+  listed_revision_ = list.revision();
 }
 
 Status AccessTable::check_access(const PeerIdentity& peer, AccessRequest request) const {

@@ -3,6 +3,7 @@
 // Capabilities: which host may call a method about which volume (I23).
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
@@ -67,6 +68,10 @@ class AccessTable {
   Status add_capability(const PeerIdentity& peer, const proto::SignedCapability& presented);
   // Ends the object's capabilities below `version`, including those that are presented later.
   void raise_version(std::uint64_t object_id, std::uint64_t version);
+  // Ends the capabilities of former leases, and those whose dependents no longer exist. `list`
+  // answers a request with get_listed_revision().
+  void apply_versions(const proto::AccessVersionList& list);
+  std::int64_t get_listed_revision() const { return listed_revision_; }
   // Fails with kFenced if the peer's lease may have ended, and otherwise with
   // kPermissionDenied. It restricts only the role "host", and does not allocate if it succeeds.
   Status check_access(const PeerIdentity& peer, AccessRequest request) const;
@@ -81,7 +86,11 @@ class AccessTable {
     absl::InlinedVector<Grant, 1> by_host;  // Sorted.
   };
 
-  using DependentVersions = absl::flat_hash_map<std::uint64_t, std::uint64_t>;  // By object id.
+  struct Dependent {
+    std::uint64_t version = 0;
+    std::uint64_t revision = 0;  // Of etcd, at which it existed.
+  };
+  using DependentVersions = absl::flat_hash_map<std::uint64_t, Dependent>;  // By object id.
 
   const Grant* find_grant(std::uint64_t object_id, const std::string& host) const;
   Status verify_signer(const proto::SignedCapability& presented);
@@ -94,6 +103,9 @@ class AccessTable {
   absl::flat_hash_map<std::uint64_t, Grants> objects_;
   // The capabilities that have dependents, by object id and host.
   absl::flat_hash_map<std::uint64_t, absl::flat_hash_map<std::string, DependentVersions>> readers_;
+  // The volumes and snapshot exports at listed_revision_.
+  absl::flat_hash_set<std::uint64_t> listed_ids_;
+  std::int64_t listed_revision_ = 0;
 };
 
 // The capabilities that one client presents.

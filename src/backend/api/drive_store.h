@@ -36,6 +36,7 @@ struct GroupSummary {
   std::uint64_t unit_count = 0;
   std::uint64_t damaged_unit_count = 0;
   std::uint64_t stored_bytes = 0;
+  std::map<std::uint32_t, std::uint64_t> intact_unit_counts;  // By unit index.
 };
 
 struct UnitDescriptor {

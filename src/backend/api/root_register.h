@@ -35,6 +35,20 @@ inline void set_required_features(proto::Root& root) {
 struct RootRequirement {
   RootVersion anchor;
   Sequence trim_sequence{};  // The root's destaged sequence is at least this.
+  // False if a log that the caller has not read may have a later anchor. The root is then refused
+  // while its group may lack a completed commit.
+  bool has_latest_anchor = true;
+};
+
+// A replica keeps a pin for this long after its latest renewal.
+inline constexpr Duration kRootPinLifetime = std::chrono::seconds(4);
+
+// What the reader of a snapshot asks for. Every root that has a snapshot gives it the same blocks.
+struct SnapshotRootQuery {
+  RootVersion known_version;
+  // Otherwise any root above `known_version` will do, even one that only one replica has.
+  bool needs_current_root = false;
+  std::uint64_t pin_id = 0;  // If not zero, the result is pinned under this random id.
 };
 
 // One volume's root, used by one thread. Operations retry through node failures for as long as it
@@ -55,10 +69,20 @@ class RootRegister {
   virtual Future<Result<proto::Root>> acquire_root(Epoch epoch, RootRequirement requirement) = 0;
 
   // Sets the epoch, the writer id and the next commit number of `root`, and returns it once it is
-  // synced on every in-sync and joining replica. It waits while they all lack the previous root.
+  // synced on every in-sync and joining replica or, while no manager can evict a silent one, on
+  // in-sync replicas in two racks. It waits while they all lack the previous root.
   // One call is outstanding at a time. It fails only with kFenced. After a failed or abandoned
   // call, the caller commits and deletes nothing more.
   virtual Future<Result<proto::Root>> commit_root(proto::Root root) = 0;
+
+  // For the holder. Completes when no reader has pinned a root below its commit with `version`.
+  virtual Future<> wait_for_readers(RootVersion /*version*/) { return Future<>::make_ready(); }
+  // A result that is not above the known version is as from read_root(). It waits while the group
+  // seems to be rolled back, and a drive with a newer root may return.
+  virtual Future<Result<proto::Root>> read_snapshot_root(SnapshotRootQuery /*query*/) {
+    return read_root();
+  }
+  virtual Future<> renew_pin(std::uint64_t /*pin_id*/) { return Future<>::make_ready(); }
 
   // Each attempt to send a commit first awaits `check`, and fails with its error. Any drives may
   // have been rolled back, with stripes that no root names yet.

@@ -82,6 +82,12 @@ class StripeStore {
                                                          std::vector<PageRun> runs,
                                                          Traffic traffic) = 0;
 
+  // Completes when a read next waits although drives have denied that they store its stripe, which
+  // is usually one that was deleted.
+  virtual Future<> wait_for_missing_unit() { return {}; }
+  // It increases while reads make progress.
+  virtual std::uint64_t get_completed_read_count() const { return 0; }
+
   // Completes once drives have stated, after the call, that they store enough units to decode the
   // stripe. It waits while unreachable drives may store them, and otherwise fails with kNotFound.
   // It costs no device operation. Only a store of real drives supports it.

@@ -84,6 +84,9 @@ struct StoreContext {
   Epoch epoch;
   std::shared_ptr<StorePacer> pacing;  // Of the volume that pays.
   VolumeLoop loop{client.loop, client.slice_scheduler.get()};
+  // See StripeStore for these two.
+  Condition missing_unit;
+  std::uint64_t completed_read_count = 0;
 };
 
 }  // namespace twinblk::stripe

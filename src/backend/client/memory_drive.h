@@ -101,6 +101,7 @@ class MemoryDrive final : public DriveStore {
       GroupSummary& summary = summaries_[unit.descriptor.group_id];
       summary.digest += unit.descriptor.is_damaged ? 0 : hash_stripe_id(id);
       summary.damaged_unit_count += unit.descriptor.is_damaged ? 1 : 0;
+      summary.intact_unit_counts[unit.descriptor.unit_index] += unit.descriptor.is_damaged ? 0 : 1;
     }
     return summaries_;
   }

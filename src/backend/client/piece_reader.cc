@@ -103,6 +103,7 @@ class PieceRead {
   bool is_unrecoverable() const;
   Future<bool> refresh_members();
   void release_window() { pacer_.release_read_window(std::exchange(window_cost_, 0)); }
+  void report_missing_unit();
   void report_outcome();
   Status make_loss_error() const;
 
@@ -407,6 +408,12 @@ Future<bool> PieceRead::refresh_members() {
   co_return reload_members();
 }
 
+void PieceRead::report_missing_unit() {
+  if (std::ranges::count(sources_, State::kMissing, &Source::state) > 0) {
+    store_.missing_unit.notify_all();
+  }
+}
+
 void PieceRead::report_outcome() {
   const TimePoint now = client_.loop.get_time();
   for (const Source& source : sources_) {
@@ -460,6 +467,7 @@ Future<Result<Buffer>> PieceRead::read_rows() {
   TimePoint retry_time = TimePoint::max();
   while (!decoder_.is_complete()) {
     if (is_unrecoverable()) {
+      report_missing_unit();
       const bool has_changed = co_await refresh_members();
       if (!has_changed && !decoder_.is_complete()) {
         report_outcome();
@@ -468,6 +476,7 @@ Future<Result<Buffer>> PieceRead::read_rows() {
       continue;
     }
     if (!start_calls() && retry_time == TimePoint::max()) {
+      report_missing_unit();
       // An unavailable group must not block the volume's reads of other groups.
       if (!has_queued_call()) {
         release_window();
@@ -501,6 +510,7 @@ Future<Result<Buffer>> PieceRead::read_rows() {
     }
   }
   report_outcome();
+  ++store_.completed_read_count;
   co_return decoder_.take_rows();
 }
 

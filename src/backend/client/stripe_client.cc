@@ -39,6 +39,8 @@ class VolumeStore final : public PacedStripeStore {
 
   Future<Result<std::vector<Buffer>>> read_pages(StripePointer stripe, std::vector<PageRun> runs,
                                                  Traffic traffic) override;
+  Future<> wait_for_missing_unit() override { return store_->missing_unit.wait(); }
+  std::uint64_t get_completed_read_count() const override { return store_->completed_read_count; }
   Future<Status> confirm_stripe(StripePointer stripe) override {
     return confirm_stripe_units(client_, stripe);
   }

@@ -21,8 +21,8 @@ using namespace std::chrono_literals;
 using Extents = std::vector<Extent>;
 using Ranges = std::vector<BlockRange>;
 
-// A read of a deleted stripe waits while one of its drives is down, although a newer root no longer
-// needs that stripe. The delay doubles, so that a read that is only slow completes.
+// A query waits while the storage nodes refuse the host's capability, or for a lower layer that a
+// newer root has dropped. So the root is read again at these intervals.
 constexpr Backoff kStallBackoff{2s, 10min};
 
 bool is_denial(const Status& status) {
@@ -151,9 +151,15 @@ class SnapshotLayers final : public PayerVolume {
                      to_integer(address_.volume_id));
   }
 
-  Future<Status> load_root() {
+  std::pair<bool, bool> list_lower_layers() const {
+    return {reader_->get_root().has_legacy_layer(), reader_->get_root().has_parent()};
+  }
+
+  Future<Status> load_root(bool needs_current_root) {
     if (reader_) {
-      co_return co_await reader_->reload_root();
+      Future<Status> load =
+          needs_current_root ? reader_->reload_root() : reader_->load_newer_root();
+      co_return co_await load;
     }
     const SnapshotReaderOptions options{address_.volume_id, address_.snapshot_id, clients_.memory};
     auto reader = co_await open_snapshot_reader(clients_.loop, *store_, *root_register_, options);
@@ -162,12 +168,12 @@ class SnapshotLayers final : public PayerVolume {
     co_return Status();
   }
 
-  Future<Status> load_root_with_access() {
-    Status status = co_await load_root();
+  Future<Status> load_root_with_access(bool needs_current_root) {
+    Status status = co_await load_root(needs_current_root);
     if (is_denial(status)) {
       status = co_await fetch_capability();
       CO_RETURN_IF_ERROR(status);
-      status = co_await load_root();
+      status = co_await load_root(needs_current_root);
     }
     // kFenced would end the lease of the clone that reads.
     co_return is_denial(status) ? make_error(ErrorCode::kPermissionDenied, "{}", status) : status;
@@ -265,6 +271,7 @@ class SnapshotLayers final : public PayerVolume {
       CO_RETURN_IF_ERROR(reader_ ? Status() : status);
     }
     RootVersion version = get_version();
+    std::pair<bool, bool> lower_layers = list_lower_layers();
     Future<Result<Value>> query = start_query();
     for (Backoff backoff = kStallBackoff;;) {
       Future<> timer = clients_.loop.sleep_for(backoff.take_delay());
@@ -274,7 +281,7 @@ class SnapshotLayers final : public PayerVolume {
       if (is_complete && error.get_code() != ErrorCode::kNotFound && !is_denial(error)) {
         co_return query.take_value();
       }
-      Future<Status> reload = reload_.request_read();
+      Future<Status> reload = update_.request_read();
       if (!is_complete) {
         co_await wait_for_any(query, reload);
         if (query.is_ready()) {
@@ -284,9 +291,12 @@ class SnapshotLayers final : public PayerVolume {
       const Status status = co_await reload;
       CO_RETURN_IF_ERROR(status);
       // The reader's own reload reports kFenced for a capability that has been replaced since.
-      if (std::exchange(version, get_version()) != get_version() ||
+      // The reader itself repeats a query that waits for the stripes of an outdated root.
+      if ((is_complete && version != get_version()) || lower_layers != list_lower_layers() ||
           error.get_code() == ErrorCode::kFenced) {
         COUNT_PROBE("layers.query_repeated_after_reload");
+        version = get_version();
+        lower_layers = list_lower_layers();
         query = start_query();
       } else if (is_complete) {
         co_return error;
@@ -302,7 +312,9 @@ class SnapshotLayers final : public PayerVolume {
   std::unique_ptr<SnapshotReader> reader_;  // Null until the first load has succeeded.
   std::shared_ptr<BackendVolume> legacy_layer_;
   std::shared_ptr<SnapshotLayers> parent_;
-  CoalescedRead reload_{[this] { return load_root_with_access(); }};
+  CoalescedRead reload_{[this] { return load_root_with_access(/*needs_current_root=*/true); }};
+  // It is used only once `reader_` exists.
+  CoalescedRead update_{[this] { return load_root_with_access(/*needs_current_root=*/false); }};
   CoalescedRead renewal_{[this] { return renew_chain(); }};
 };
 

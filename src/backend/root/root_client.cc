@@ -3,150 +3,51 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <map>
 #include <utility>
 #include <vector>
 
-#include "backend/root/replica_calls.h"
-#include "backend/root/root_group_planner.h"
+#include "backend/root/root_racks.h"
+#include "backend/root/root_round.h"
 #include "backend/root/root_slot.h"
 #include "base/probe.h"
-#include "base/task_set.h"
 
 namespace twinblk::stripe {
 namespace {
 
-constexpr Duration kRefreshInterval = std::chrono::milliseconds(250);
-constexpr Duration kSlowReplicaDelay = 2 * kRefreshInterval;
-constexpr int kSlowLatencyFactor = 2;
+using namespace std::chrono_literals;
+using Responses = RootResponses;
 
-constexpr Duration kRollbackWarningInterval = std::chrono::seconds(30);
+constexpr Duration kRollbackRetryDelay = 2 * kRootRefreshInterval;
+constexpr Duration kRollbackWarningInterval = 30s;
+// While no manager can evict a silent member, a commit waits this long for it. Each following
+// commit waits only for the second delay, until the member has answered one.
+constexpr Duration kFirstSkipDelay = 750ms;
+constexpr Duration kRepeatedSkipDelay = 20ms;
 
-using Responses = std::vector<proto::RootSlotResponse>;
-
-// One request to every in-sync and joining member of one version of a group.
-class Round {
- public:
-  template <typename Request>
-  Round(ReplicaCaller caller, const proto::StripeGroup& group, Request request)
-      : caller_(caller), group_id_(GroupId{group.id()}), version_(group.version()) {
-    const std::vector<proto::RootReplicaAddress> replicas =
-        list_replicas(group, {proto::GroupMember::IN_SYNC, proto::GroupMember::JOINING});
-    for (const proto::RootReplicaAddress& replica : replicas) {
-      last_errors_[DriveId{replica.drive_id()}] = ErrorCode::kOk;
-    }
-    for (const proto::RootReplicaAddress& replica : replicas) {
-      *request.mutable_replica() = replica;
-      tasks_.add_task(repeat_call(request));
-    }
-    witness_id_ = DriveId{replicas[caller_.loop.generate_random() % replicas.size()].drive_id()};
-    tasks_.add_task(watch_version());
-    tasks_.add_task(report_delay());
-  }
-
-  // The result is empty if the group has a newer version first.
-  Future<Result<Responses>>& get_result() { return result_; }
-
- private:
-  template <typename Request>
-  Future<> repeat_call(Request request) {
-    const DriveId drive_id{request.replica().drive_id()};
-    Backoff backoff = kReplicaBackoff;
-    while (true) {
-      const TimePoint start_time = caller_.loop.get_time();
-      Result<proto::RootSlotResponse> response =
-          co_await caller_.call_replica<proto::RootSlotResponse>(request);
-      const Status status =
-          response.is_ok() ? validate_response(request, response->slot()) : response.get_status();
-      const ErrorCode code = status.get_code();
-      if (code == ErrorCode::kFenced || code == ErrorCode::kInvalidArgument ||
-          code == ErrorCode::kRefused) {
-        promise_.set_value(status);
-        co_return;
-      }
-      if (status.is_ok()) {
-        responses_.push_back(*std::move(response));
-        last_errors_.erase(drive_id);
-        witness_id_ = drive_id;
-        response_latency_ = caller_.loop.get_time() - start_time;
-        if (last_errors_.empty()) {
-          promise_.set_value(std::move(responses_));
-        }
-        co_return;
-      }
-      last_errors_[drive_id] = code;
-      co_await caller_.loop.sleep_for(backoff.take_delay());
+// Every authoritative replica has each completed commit that skipped no member, so the lowest of
+// their roots is new enough unless a replica has stored a later partial commit.
+const proto::RootSlot& choose_current_slot(const RootResponses& responses) {
+  RootVersion min_version{kTombstoneEpoch, UINT64_MAX};
+  RootVersion partial_version;
+  for (const proto::RootSlotResponse& response : responses) {
+    partial_version = std::max(partial_version, get_partial_version(response.slot()));
+    if (response.is_authoritative()) {
+      min_version = std::min(min_version, get_response_version(response));
     }
   }
+  min_version = std::max(min_version, partial_version);
+  return std::ranges::min_element(responses, {},
+                                  [min_version](const auto& response) {
+                                    const RootVersion version = get_response_version(response);
+                                    return std::pair(version < min_version, version);
+                                  })
+      ->slot();
+}
 
-  static Status validate_response(const proto::ReadRootRequest& request,
-                                  const proto::RootSlot& slot) {
-    if (slot.volume_id() != request.volume_id()) {
-      return make_error(ErrorCode::kCorruption, "a replica returned volume_id={}, expected {}",
-                        slot.volume_id(), request.volume_id());
-    }
-    return validate_slot(slot);
-  }
-
-  static Status validate_response(const proto::UpdateRootRequest& request,
-                                  const proto::RootSlot& slot) {
-    proto::ReadRootRequest read;
-    read.set_volume_id(request.volume_id());
-    RETURN_IF_ERROR(validate_response(read, slot));
-    if (request.lease_epoch() == 0 || has_fence(slot, request) ||
-        slot.fence_epoch() < request.lease_epoch()) {
-      return {};
-    }
-    COUNT_PROBE("stripe_root.writer_fenced");
-    if (Epoch{slot.fence_epoch()} == kTombstoneEpoch) {
-      return make_error(ErrorCode::kRefused, "volume_id={} is deleted", request.volume_id());
-    }
-    return make_error(ErrorCode::kFenced,
-                      "volume_id={}: another writer has fenced the root with epoch={}, which "
-                      "ends epoch={}",
-                      request.volume_id(), slot.fence_epoch(), request.lease_epoch());
-  }
-
-  Future<> watch_version() {
-    const proto::StripeGroup* group = nullptr;
-    do {
-      co_await caller_.groups.wait_for_change();
-      group = caller_.groups.find_group(group_id_);
-    } while (group != nullptr && group->version() == version_);
-    COUNT_PROBE("stripe_root.round_superseded");
-    promise_.set_value(Responses());
-  }
-
-  Future<> report_delay() {
-    // A pause of this process does not count.
-    for (Duration delay = kRefreshInterval;; delay += kRefreshInterval) {
-      co_await caller_.loop.sleep_for(kRefreshInterval);
-      caller_.groups.request_refresh();
-      caller_.groups.check_connectivity(witness_id_);
-      // If no replica answers, the caller itself is probably cut off.
-      if (responses_.empty() ||
-          delay < std::max(kSlowReplicaDelay, kSlowLatencyFactor * response_latency_)) {
-        continue;
-      }
-      for (const auto& [drive_id, code] : last_errors_) {
-        if (code != ErrorCode::kConflict && code != ErrorCode::kPermissionDenied) {
-          caller_.groups.report_slow_drive(drive_id);
-        }
-      }
-    }
-  }
-
-  ReplicaCaller caller_;
-  GroupId group_id_;
-  std::uint64_t version_;
-  std::map<DriveId, ErrorCode> last_errors_;  // Of the members that have not answered.
-  DriveId witness_id_{};                      // The member that is most likely to answer a ping.
-  Duration response_latency_{};               // Of the latest response.
-  Responses responses_;
-  Promise<Result<Responses>> promise_;
-  Future<Result<Responses>> result_ = promise_.get_future();
-  TaskSet tasks_;
-};
+// True if a drive that answers no request may return with newer roots.
+bool has_absent_member(const proto::StripeGroup& group) {
+  return !list_replicas(group, {proto::GroupMember::EVICTED, proto::GroupMember::OUTGOING}).empty();
+}
 
 class ReplicatedRootRegister final : public RootRegister {
  public:
@@ -184,6 +85,7 @@ class ReplicatedRootRegister final : public RootRegister {
         root->set_acknowledged_sequence(std::max(root->acknowledged_sequence(), trim_sequence));
       }
       CO_RETURN_IF_ERROR(check_requirement(*root, requirement));
+      CO_RETURN_IF_ERROR(check_unmerged_members(requirement));
       // An earlier write-back may be on an evicted replica, so its version is not used again.
       commit_number_ = std::max(root->commit_number(), commit_number_ + 1);
       const RootVersion adopted_version = get_root_version(*root);
@@ -224,19 +126,56 @@ class ReplicatedRootRegister final : public RootRegister {
             "lack epoch={} commit_number={}; return their current contents",
             volume_id_, group_id_, epoch_, predecessor.commit_number);
       }
-      co_await wait_at_most(caller_.loop, kSlowReplicaDelay, caller_.groups.wait_for_change());
+      co_await wait_at_most(caller_.loop, kRollbackRetryDelay, caller_.groups.wait_for_change());
     }
   }
 
-  // Every authoritative replica has each completed commit, so the lowest of their roots is new
-  // enough. All members must answer, since only that shows that the version is still in use.
+  // All members must answer, since only that shows that the version is still in use.
   Future<Result<proto::Root>> read_root() override {
-    proto::ReadRootRequest request;
-    request.set_volume_id(to_integer(volume_id_));
-    Result<Responses> responses = co_await call_group(request);
+    const Result<Responses> responses = co_await call_group(make_read(/*pin_id=*/0));
     CO_RETURN_IF_ERROR(responses);
-    std::erase_if(*responses, [](const auto& response) { return !response.is_authoritative(); });
-    co_return decode_present_root(std::ranges::min(*responses, {}, &get_response_version).slot());
+    co_return decode_present_root(choose_current_slot(*responses));
+  }
+
+  Future<Result<proto::Root>> read_snapshot_root(SnapshotRootQuery query) override {
+    proto::ReadRootRequest request = make_read(query.pin_id);
+    Future<Result<proto::Root>> current =
+        read_root_unless_rolled_back(request, query.known_version);
+    Future<Result<proto::Root>> newer;
+    if (!query.needs_current_root) {
+      // In a working group all members answer first, so the reader sends one round of requests.
+      Future<> timer = caller_.loop.sleep_for(has_silent_member_ ? 0ms : kRepeatedSkipDelay);
+      co_await wait_for_any(current, timer);
+      if (!current.is_ready()) {
+        request.mutable_replica()->set_is_partial(true);
+        newer = find_newer_root(request, query.known_version);
+      }
+    }
+    co_await wait_for_any(current, newer);
+    has_silent_member_ = !current.is_ready();
+    co_return current.is_ready() ? current.take_value() : newer.take_value();
+  }
+
+  Future<> renew_pin(std::uint64_t pin_id) override {
+    proto::ReadRootRequest request = make_read(pin_id);
+    request.mutable_replica()->set_is_partial(true);
+    const proto::StripeGroup group = co_await wait_for_group();
+    RootRound round(caller_, group, request);
+    co_await wait_for_any(round.get_result());
+  }
+
+  Future<> wait_for_readers(RootVersion version) override {
+    while (unpinned_version_ < version) {
+      COUNT_PROBE("stripe_root.deletion_waited_for_reader");
+      co_await caller_.loop.sleep_for(kRootRefreshInterval);
+      proto::ReadRootRequest request = make_read(/*pin_id=*/0);
+      const proto::StripeGroup group = co_await wait_for_group();
+      const Result<Responses> responses = co_await call_version_or_quorum(group, request);
+      if (!responses.is_ok()) {
+        co_return;  // The lease has ended, so its deletions fail too.
+      }
+      record_pins(*responses, version);
+    }
   }
 
   Future<Status> commit_tombstone() {
@@ -252,8 +191,61 @@ class ReplicatedRootRegister final : public RootRegister {
   }
 
  private:
-  static RootVersion get_response_version(const proto::RootSlotResponse& response) {
-    return get_root_version(response.slot());
+  // A rolled-back root lacks what the reader needs, although a drive that has it may return.
+  Future<Result<proto::Root>> read_root_unless_rolled_back(proto::ReadRootRequest request,
+                                                           RootVersion known_version) {
+    while (true) {
+      const Result<Responses> responses = co_await call_group(request);
+      CO_RETURN_IF_ERROR(responses);
+      const proto::RootSlot& slot = choose_current_slot(*responses);
+      const proto::StripeGroup& group = *caller_.groups.find_group(group_id_);
+      const bool is_outdated = !has_root(slot) || get_root_version(slot) < known_version ||
+                               (get_root_version(slot) == known_version && may_lack_commits(group));
+      if (!is_outdated ||
+          !(has_absent_member(group) ||
+            std::ranges::any_of(*responses, &proto::RootSlotResponse::is_merging))) {
+        co_return decode_present_root(slot);
+      }
+      COUNT_PROBE("stripe_root.reader_waited_for_member");
+      co_await caller_.loop.sleep_for(kRootRefreshInterval);
+    }
+  }
+
+  // Returns the first root above `known_version` that any member has.
+  Future<Result<proto::Root>> find_newer_root(proto::ReadRootRequest request,
+                                              RootVersion known_version) {
+    for (Backoff backoff(kRootRefreshInterval, 1min);;) {
+      const proto::StripeGroup group = co_await wait_for_group();
+      RootRound round(caller_, group, request);
+      Future<> timer = caller_.loop.sleep_for(backoff.take_delay());
+      while (!timer.is_ready()) {
+        Future<> response = round.wait_for_response();
+        co_await wait_for_any(response, timer);
+        for (const proto::RootSlotResponse& answer : round.get_responses()) {
+          if (get_response_version(answer) > known_version) {
+            COUNT_PROBE("stripe_root.newer_root_of_one_member_used");
+            co_return decode_present_root(answer.slot());
+          }
+        }
+      }
+      if (round.get_responses().size() > 1) {
+        backoff.reset_delay();
+      }
+    }
+  }
+
+  // The commit with `version` had reached the responding replicas, so they pin no earlier root
+  // after their responses.
+  void record_pins(const Responses& responses, RootVersion version) {
+    for (const proto::RootSlotResponse& response : responses) {
+      if (response.pinned_commit_number() != 0) {
+        version = std::min(
+            version, RootVersion{Epoch{response.pinned_epoch()}, response.pinned_commit_number()});
+      }
+    }
+    if (!responses.empty()) {
+      unpinned_version_ = std::max(unpinned_version_, version);
+    }
   }
 
   Result<proto::Root> decode_present_root(const proto::RootSlot& slot) const {
@@ -286,6 +278,26 @@ class ReplicatedRootRegister final : public RootRegister {
                         requirement.anchor.commit_number, requirement.trim_sequence);
     }
     return {};
+  }
+
+  // A write-back would supersede a commit that only the absent members and the log know of.
+  Status check_unmerged_members(const RootRequirement& requirement) const {
+    if (requirement.has_latest_anchor || !may_lack_commits(*caller_.groups.find_group(group_id_))) {
+      return {};
+    }
+    COUNT_PROBE("stripe_root.unanchored_acquisition_refused");
+    return make_error(ErrorCode::kRefused,
+                      "volume_id={}: root group_id={:x} has lost two drives at once, and only they "
+                      "or the volume's log can show that the root is current; return one of them, "
+                      "or run `twinblk node remove` or `twinblk drive remove` for them",
+                      volume_id_, group_id_);
+  }
+
+  proto::ReadRootRequest make_read(std::uint64_t pin_id) const {
+    proto::ReadRootRequest request;
+    request.set_volume_id(to_integer(volume_id_));
+    request.set_pin_id(pin_id);
+    return request;
   }
 
   proto::UpdateRootRequest make_fence(Epoch epoch, WriterId writer_id) const {
@@ -322,7 +334,7 @@ class ReplicatedRootRegister final : public RootRegister {
         const Status status = co_await commit_check_();
         CO_RETURN_IF_ERROR(status);
       }
-      Result<Responses> responses = co_await call_version(group, conditional);
+      Result<Responses> responses = co_await call_version_or_quorum(group, conditional);
       CO_RETURN_IF_ERROR(responses);
       if (responses->empty()) {
         continue;
@@ -336,10 +348,11 @@ class ReplicatedRootRegister final : public RootRegister {
         co_return false;
       }
       if (lacking_count != 0) {
-        responses = co_await call_version(group, request);
+        responses = co_await call_version_or_quorum(group, request);
         CO_RETURN_IF_ERROR(responses);
       }
       if (!responses->empty()) {
+        record_pins(*responses, {epoch_, request.commit_number()});
         predecessor_replicas_ = list_replicas(group, {proto::GroupMember::IN_SYNC});
         co_return true;
       }
@@ -364,34 +377,86 @@ class ReplicatedRootRegister final : public RootRegister {
     while (true) {
       const proto::StripeGroup* group = caller_.groups.find_group(group_id_);
       if (group != nullptr && group->kind() == proto::StripeGroup::ROOTS &&
-          std::ssize(list_replicas(*group, {proto::GroupMember::IN_SYNC})) >=
-              kMinInSyncRootReplicaCount) {
+          can_commit_roots(*group, caller_.groups)) {
         co_return *group;
       }
       caller_.groups.request_refresh();
-      co_await wait_at_most(caller_.loop, kRefreshInterval, caller_.groups.wait_for_change());
+      co_await wait_at_most(caller_.loop, kRootRefreshInterval, caller_.groups.wait_for_change());
     }
+  }
+
+  // A drive's rack can change, or become known, without a new version of its groups.
+  bool is_usable_version(const proto::StripeGroup& group) const {
+    const proto::StripeGroup* current = caller_.groups.find_group(group_id_);
+    return current != nullptr && current->version() == group.version() &&
+           can_commit_roots(group, caller_.groups);
   }
 
   // Returns the responses of all active members, of which one is authoritative, or none if the
   // group has a newer version first.
   template <typename Request>
   Future<Result<Responses>> call_version(const proto::StripeGroup& group, Request request) {
-    Backoff backoff = kReplicaBackoff;
-    while (true) {
-      const proto::StripeGroup* current = caller_.groups.find_group(group_id_);
-      if (current == nullptr || current->version() != group.version()) {
-        co_return Responses();
-      }
-      Round round(caller_, group, request);
+    for (Backoff backoff = kReplicaBackoff; is_usable_version(group);) {
+      RootRound round(caller_, group, request);
       Result<Responses> responses = co_await round.get_result();
       if (!responses.is_ok() || responses->empty() ||
-          std::ranges::any_of(*responses, &proto::RootSlotResponse::is_authoritative)) {
+          (std::ranges::any_of(*responses, &proto::RootSlotResponse::is_authoritative) &&
+           can_commit_roots(group, caller_.groups))) {
         co_return responses;
       }
       COUNT_PROBE("stripe_root.no_authoritative_replica");
       co_await caller_.loop.sleep_for(backoff.take_delay());
     }
+    co_return Responses();
+  }
+
+  // Like call_version(). But while no manager answers, and so none may evict a silent member, the
+  // responses of authoritative members in two racks suffice for the holder of the root.
+  template <typename Request>
+  Future<Result<Responses>> call_version_or_quorum(const proto::StripeGroup& group,
+                                                   Request request) {
+    is_skipping_ &= !caller_.groups.is_manager_available();
+    Future<Result<Responses>> complete;
+    if (!is_skipping_) {
+      complete = call_version(group, request);
+      for (Duration delay = kFirstSkipDelay; !is_skipping_; delay = kRootRefreshInterval) {
+        Future<> timer = caller_.loop.sleep_for(delay);
+        co_await wait_for_any(complete, timer);
+        if (complete.is_ready()) {
+          co_return complete.take_value();
+        }
+        is_skipping_ = is_acquired_ && !caller_.groups.is_manager_available();
+      }
+    }
+    request.mutable_replica()->set_is_partial(true);
+    Future<Result<Responses>> partial = call_quorum(group, request);
+    co_await wait_for_any(complete, partial);
+    co_return complete.is_ready() ? complete.take_value() : partial.take_value();
+  }
+
+  template <typename Request>
+  Future<Result<Responses>> call_quorum(const proto::StripeGroup& group, Request request) {
+    caller_.groups.request_refresh();
+    if (!is_usable_version(group)) {
+      co_return Responses();
+    }
+    RootRound round(caller_, group, request);
+    Future<Result<Responses>>& result = round.get_result();
+    while (!result.is_ready() && !round.has_commit_quorum()) {
+      Future<> response = round.wait_for_response();
+      co_await wait_for_any(result, response);
+    }
+    Future<> timer = caller_.loop.sleep_for(kRepeatedSkipDelay);
+    co_await wait_for_any(result, timer);
+    if (!result.is_ready()) {
+      COUNT_PROBE("stripe_root.silent_member_skipped");
+      co_return round.get_responses();
+    }
+    is_skipping_ = false;
+    if (result.get_value().is_ok() && !round.has_commit_quorum()) {
+      co_return Responses();
+    }
+    co_return result.take_value();
   }
 
   template <typename Request>
@@ -414,6 +479,9 @@ class ReplicatedRootRegister final : public RootRegister {
   std::uint64_t commit_number_ = 0;
   std::vector<proto::RootReplicaAddress> predecessor_replicas_;
   bool is_acquired_ = false;
+  bool is_skipping_ = false;        // The latest commit has completed without some member.
+  bool has_silent_member_ = false;  // The latest read_snapshot_root() has, too.
+  RootVersion unpinned_version_;    // No reader pins an earlier root.
 };
 
 }  // namespace

@@ -18,14 +18,30 @@ struct Member {
   RootMemberObservation observation;
   // By a report about the group's current version and this session.
   bool is_caught_up = false;
+  bool is_unmerged = false;  // See proto::GroupMember.
 
+  std::string_view get_rack() const { return observation.rack; }
+  bool is_active() const { return is_in_sync() || state == proto::GroupMember::JOINING; }
   bool is_in_sync() const { return state == proto::GroupMember::IN_SYNC; }
   bool is_outgoing() const { return state == proto::GroupMember::OUTGOING; }
   bool is_running() const { return observation.session_id != 0 && !observation.is_suspended; }
   bool is_kept() const { return !is_outgoing() && !observation.needs_replacement; }
   bool is_authoritative() const { return is_in_sync() && is_running() && is_caught_up; }
+  // It has every root that an active member has.
+  bool has_all_roots() const {
+    return is_caught_up && !observation.is_merging && !observation.has_partial_commit;
+  }
+  void leave_group(State next_state) {
+    is_unmerged |= is_active();
+    state = next_state;
+  }
 };
 using Members = std::vector<Member>;
+
+template <typename Predicate>
+int count_racks(const Members& members, Predicate is_counted) {
+  return count_root_racks(members, is_counted, &Member::get_rack);
+}
 
 Members observe_members(const proto::StripeGroup& group,
                         absl::FunctionRef<RootMemberObservation(DriveId)> observe_drive) {
@@ -34,7 +50,8 @@ Members observe_members(const proto::StripeGroup& group,
     const RootMemberObservation observation = observe_drive(DriveId{member.drive_id()});
     members.push_back({DriveId{member.drive_id()}, member.state(), member.session_id(), observation,
                        observation.is_caught_up && observation.group_version == group.version() &&
-                           observation.session_id == member.session_id()});
+                           observation.session_id == member.session_id(),
+                       member.is_unmerged()});
   }
   return members;
 }
@@ -46,6 +63,26 @@ void store_members(const Members& members, proto::StripeGroup& group) {
     stored.set_drive_id(to_integer(member.drive_id));
     stored.set_state(member.state);
     stored.set_session_id(member.session_id);
+    stored.set_is_unmerged(member.is_unmerged);
+  }
+}
+
+// Each completed commit is on two members. So while only one has left unmerged, the other is
+// active, and its roots are on every member that has merged it. A destroyed drive has nothing to
+// merge.
+void clear_unmerged_members(Members& members) {
+  const bool are_merged =
+      std::ranges::any_of(members, &Member::is_authoritative) &&
+      std::ranges::all_of(members, [](const Member& member) {
+        return !member.is_active() || !member.is_running() || member.has_all_roots();
+      });
+  const bool are_destroyed = std::ranges::all_of(members, [](const Member& member) {
+    return !member.is_unmerged || member.observation.is_replaced;
+  });
+  if (are_destroyed || (are_merged && std::ranges::count_if(members, &Member::is_unmerged) == 1)) {
+    for (Member& member : members) {
+      member.is_unmerged = false;
+    }
   }
 }
 
@@ -62,6 +99,7 @@ void admit_members(Members& members) {
     } else if (member.state == proto::GroupMember::EVICTED && !member.observation.is_abandoned) {
       member.state = proto::GroupMember::JOINING;
       member.is_caught_up = false;
+      member.is_unmerged = false;
     }
   }
 }
@@ -70,7 +108,7 @@ void admit_members(Members& members) {
 // the group depend on that member's return. A destroyed member is evicted regardless, because a
 // restarted one would otherwise wait for it to catch up.
 void evict_members(Members& members) {
-  const auto running_count = std::ranges::count_if(
+  const int running_count = count_racks(
       members, [](const Member& member) { return member.is_in_sync() && member.is_running(); });
   for (Member& member : members) {
     const bool is_failed = member.observation.is_suspended ||
@@ -79,7 +117,7 @@ void evict_members(Members& members) {
     const auto required_count = is_destroyed ? 1 : kMinInSyncRootReplicaCount;
     if (is_failed && (member.state == proto::GroupMember::JOINING ||
                       (member.is_in_sync() && running_count >= required_count))) {
-      member.state = proto::GroupMember::EVICTED;
+      member.leave_group(proto::GroupMember::EVICTED);
     }
   }
 }
@@ -89,16 +127,18 @@ void retire_members(Members& members) {
     return (member.is_outgoing() && member.is_caught_up) ||
            (member.observation.is_abandoned && !member.is_running() && !member.is_in_sync());
   });
-  std::ptrdiff_t kept_count = 0;
-  for (const Member& member : members) {
-    kept_count += member.is_kept() && member.is_authoritative() ? 1 : 0;
-  }
-  int retained_count = 0;
-  for (Member& member : members) {
-    const bool is_needed =
-        member.is_kept() && member.is_authoritative() && retained_count++ < kRootReplicaCount;
-    if (kept_count >= kRootReplicaCount && !is_needed) {
-      member.state = proto::GroupMember::OUTGOING;
+  const auto is_usable = [](const Member& member) {
+    return member.is_kept() && member.is_authoritative();
+  };
+  if (count_racks(members, is_usable) >= kRootReplicaCount) {
+    Members retained;
+    for (Member& member : members) {
+      retained.push_back(member);
+      const int rack_count = count_racks(retained, is_usable);
+      if (rack_count < std::ssize(retained) || rack_count > kRootReplicaCount) {
+        retained.pop_back();
+        member.leave_group(proto::GroupMember::OUTGOING);
+      }
     }
   }
   if (std::ranges::count_if(members, &Member::is_outgoing) > kMaxOutgoingCount) {
@@ -131,7 +171,7 @@ void add_replacement(Members& members, const RootGroupEnvironment& environment) 
       kept_drive_ids.push_back(member.drive_id);
     }
   }
-  if (std::ssize(kept_drive_ids) >= kRootReplicaCount ||
+  if (count_racks(members, &Member::is_kept) >= kRootReplicaCount ||
       std::ranges::none_of(members, &Member::is_authoritative)) {
     return;
   }
@@ -168,6 +208,17 @@ std::optional<proto::StripeGroup> plan_root_group(const proto::StripeGroup& grou
       })) {
     return std::nullopt;
   }
+  clear_unmerged_members(members);
+  // That alone is worth a version only if it ends a refusal.
+  proto::StripeGroup unchanged = group;
+  if (!may_lack_commits(group)) {
+    store_members(members, unchanged);
+  }
+  // Under a new version, the members that a partial commit has skipped merge the others.
+  const bool needs_merge = std::ranges::any_of(members, [&group](const Member& member) {
+    return member.is_active() && member.observation.has_partial_commit &&
+           member.observation.group_version == group.version();
+  });
   admit_members(members);
   evict_members(members);
   retire_members(members);
@@ -175,7 +226,7 @@ std::optional<proto::StripeGroup> plan_root_group(const proto::StripeGroup& grou
   add_replacement(members, environment);
   proto::StripeGroup next = group;
   store_members(members, next);
-  if (next.SerializeAsString() == group.SerializeAsString()) {
+  if (!needs_merge && next.SerializeAsString() == unchanged.SerializeAsString()) {
     return std::nullopt;
   }
   next.set_version(group.version() + 1);
@@ -184,8 +235,10 @@ std::optional<proto::StripeGroup> plan_root_group(const proto::StripeGroup& grou
 
 bool is_root_group_healthy(const proto::StripeGroup& group,
                            absl::FunctionRef<RootMemberObservation(DriveId)> observe_drive) {
-  return std::ranges::count_if(observe_members(group, observe_drive), &Member::is_authoritative) >=
-         kRootReplicaCount;
+  const Members members = observe_members(group, observe_drive);
+  return count_racks(members, [](const Member& member) {
+           return member.is_authoritative() && member.has_all_roots();
+         }) >= kRootReplicaCount;
 }
 
 }  // namespace twinblk::stripe

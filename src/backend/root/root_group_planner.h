@@ -6,15 +6,14 @@
 
 #include <cstdint>
 #include <optional>
+#include <string_view>
 #include <vector>
 
 #include "backend/api/types.h"
+#include "backend/root/root_racks.h"
 #include "proto/stripe_placement.pb.h"
 
 namespace twinblk::stripe {
-
-inline constexpr int kRootReplicaCount = 3;
-inline constexpr int kMinInSyncRootReplicaCount = 2;
 
 // What a manager knows about one drive and its replica of one group.
 struct RootMemberObservation {
@@ -31,6 +30,10 @@ struct RootMemberObservation {
   bool is_abandoned = false;
   // Its server runs with a new drive instead. A failed or unmounted drive is not replaced.
   bool is_replaced = false;
+  // From the GroupStatus too.
+  bool is_merging = false;
+  bool has_partial_commit = false;
+  std::string_view rack;  // Empty if it is not known.
 };
 
 struct RootGroupEnvironment {
@@ -53,7 +56,8 @@ proto::StripeGroup create_root_group(
 std::optional<proto::StripeGroup> plan_root_group(const proto::StripeGroup& group,
                                                   const RootGroupEnvironment& environment);
 
-// True if kRootReplicaCount members are in sync, running and caught up.
+// True if members in kRootReplicaCount racks are in sync, running and caught up, and each has
+// merged the roots of all others.
 bool is_root_group_healthy(const proto::StripeGroup& group,
                            absl::FunctionRef<RootMemberObservation(DriveId)> observe_drive);
 

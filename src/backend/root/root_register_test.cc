@@ -124,6 +124,20 @@ TEST_F(RootRegisterTest, RootBelowAnchorIsRefusedUntilCurrentDriveReturns) {
   EXPECT_EQ(run(successor->acquire_root(Epoch{2}, {{Epoch{1}, 2}}))->destaged_sequence(), 10U);
 }
 
+TEST_F(RootRegisterTest, ReturningMemberRestoresTheRootOnRolledBackMembers) {
+  ASSERT_EQ(commit_sequence(10), ErrorCode::kOk);
+  stop_server(2);
+  restart_server(0, empty_records_);
+  restart_server(1, empty_records_);
+  simulator.run_for(seconds(3));
+  start_server(2);
+  simulator.run_for(seconds(3));
+  ASSERT_TRUE(is_healthy());
+  EXPECT_EQ(run(writer_->read_root())->destaged_sequence(), 10U);
+  stop_server(2);
+  EXPECT_EQ(acquire_root(2, {{Epoch{1}, 2}}).get_status().get_message(), "ok");
+}
+
 TEST_F(RootRegisterTest, CommitWaitsAfterJointRollbackUntilCurrentDriveReturns) {
   ASSERT_EQ(commit_sequence(10), ErrorCode::kOk);
   const Records current_records = get_records(2);

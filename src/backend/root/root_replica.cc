@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "backend/root/root_group_planner.h"
+#include "backend/root/root_racks.h"
 #include "backend/root/root_slot.h"
 #include "base/probe.h"
 #include "base/task_set.h"
@@ -61,6 +61,9 @@ void RootReplica::apply_group(const proto::StripeGroup& group) {
   if (!was_active || get_state() != proto::GroupMember::IN_SYNC) {
     caught_up_session_id_ = 0;
   }
+  is_merging_ =
+      get_state() == proto::GroupMember::IN_SYNC || get_state() == proto::GroupMember::JOINING;
+  has_partial_commit_ = false;
   version_task_ = {};
   version_task_ = follow_version();
 }
@@ -75,6 +78,8 @@ void RootReplica::describe_replica(proto::DriveStatus& status) const {
   entry.set_stored_bytes(slots_.size() * kRecordOverheadBytes);  // A lower bound.
   entry.set_is_caught_up(persisted_version_ == group_.version() &&
                          caught_up_session_id_ == drive_.get_session_id());
+  entry.set_is_merging(is_merging_);
+  entry.set_has_partial_commit(has_partial_commit_);
   const TimePoint now = caller_.loop.get_time();
   for (const auto& [volume_id, refusals] : refusals_) {
     if (now < refusals.last_time + kRefusalLifetime &&
@@ -112,7 +117,8 @@ Status RootReplica::admit_request(const proto::RootReplicaAddress& address) cons
     return make_error(ErrorCode::kConflict, "root group_id={:x} has version={}, not {}", group_id_,
                       group_.version(), address.group_version());
   }
-  if (address.group_version() > group_.version() ||
+  // Only the caller may have obtained the newer version before the managers failed.
+  if ((address.group_version() > group_.version() && !address.is_partial()) ||
       (get_state() != proto::GroupMember::IN_SYNC && get_state() != proto::GroupMember::JOINING)) {
     caller_.groups.request_refresh();
     return make_error(ErrorCode::kUnavailable,
@@ -135,6 +141,7 @@ Future<Result<proto::RootSlotResponse>> RootReplica::update_root(proto::UpdateRo
   } else {
     refusals_.erase(request.volume_id());
   }
+  has_partial_commit_ |= request.replica().is_partial();
   // A repetition is written again, because the first write may be unsynced or may have failed.
   SlotList slots;
   *slots.Add() = response->slot();
@@ -160,8 +167,7 @@ Future<Status> RootReplica::merge_roots(proto::MergeRootsRequest request) {
   co_return co_await merge_slots(request.slots());
 }
 
-Result<proto::RootSlotResponse> RootReplica::read_root(
-    const proto::ReadRootRequest& request) const {
+Result<proto::RootSlotResponse> RootReplica::read_root(const proto::ReadRootRequest& request) {
   RETURN_IF_ERROR(admit_request(request.replica()));
   if (request.volume_id() == 0) {
     return make_error(ErrorCode::kInvalidArgument, "volume_id=0 has no root");
@@ -172,6 +178,15 @@ Result<proto::RootSlotResponse> RootReplica::read_root(
   }
   response.mutable_slot()->set_volume_id(request.volume_id());
   response.set_is_authoritative(is_authoritative());
+  response.set_is_merging(is_merging_);
+  const TimePoint now = caller_.loop.get_time();
+  if (request.pin_id() != 0 && has_root(response.slot())) {
+    pins_.renew_pin(request.volume_id(), request.pin_id(), get_root_version(response.slot()), now);
+  }
+  if (const std::optional<RootVersion> pin = pins_.find_oldest_pin(request.volume_id(), now)) {
+    response.set_pinned_epoch(to_integer(pin->epoch));
+    response.set_pinned_commit_number(pin->commit_number);
+  }
   return response;
 }
 
@@ -203,6 +218,17 @@ Future<Status> RootReplica::merge_slots(const SlotList& slots) {
   return updates.empty() ? Future<Status>::make_ready() : drive_.write_records(std::move(updates));
 }
 
+bool RootReplica::has_stored_slot(const proto::RootSlot& other) const {
+  const auto slot = slots_.find(other.volume_id());
+  const auto record = drive_.get_records().find(make_slot_record_key(group_id_, other.volume_id()));
+  if (slot == slots_.end() || record == drive_.get_records().end()) {
+    return false;
+  }
+  proto::RootSlot merged = slot->second;
+  merge_slot(merged, other);
+  return merged.SerializeAsString() == record->second;
+}
+
 Future<> RootReplica::repeat_record_write(DriveStore::RecordUpdates updates) {
   Backoff backoff = kReplicaBackoff;
   while (true) {
@@ -232,6 +258,8 @@ Future<> RootReplica::follow_version() {
       co_await catch_up();
       caught_up_session_id_ = session_id;
     }
+    co_await merge_active_members();
+    is_merging_ = false;
   }
 }
 
@@ -268,6 +296,19 @@ Future<> RootReplica::catch_up() {
   COUNT_PROBE("stripe_root.caught_up");
 }
 
+// A member that returns has the only current roots if all others were rolled back meanwhile, and
+// one that a partial commit skipped lacks a root. Either changes the group's version.
+Future<> RootReplica::merge_active_members() {
+  std::vector<Future<bool>> merges;
+  for (const proto::RootReplicaAddress& source :
+       list_other_members({proto::GroupMember::IN_SYNC, proto::GroupMember::JOINING})) {
+    merges.push_back(merge_source(source));
+  }
+  for (Future<bool>& merge : merges) {
+    co_await merge;
+  }
+}
+
 Future<bool> RootReplica::merge_source(proto::RootReplicaAddress source) {
   Backoff backoff = kReplicaBackoff;
   bool was_authoritative = false;
@@ -277,7 +318,13 @@ Future<bool> RootReplica::merge_source(proto::RootReplicaAddress source) {
         co_await caller_.list_slots(source, after_volume_id);
     Status status = page.get_status();
     if (status.is_ok()) {
-      status = co_await merge_slots(page->slots());
+      SlotList new_slots;
+      for (const proto::RootSlot& slot : page->slots()) {
+        if (!has_stored_slot(slot)) {
+          *new_slots.Add() = slot;
+        }
+      }
+      status = co_await merge_slots(new_slots);
     }
     if (!status.is_ok()) {
       co_await caller_.loop.sleep_for(backoff.take_delay());
@@ -298,8 +345,8 @@ Future<bool> RootReplica::merge_source(proto::RootReplicaAddress source) {
 Future<> RootReplica::hand_over_slots() {
   const std::vector<proto::RootReplicaAddress> targets =
       list_replicas(group_, {proto::GroupMember::IN_SYNC});
-  if (std::ssize(targets) < kMinInSyncRootReplicaCount) {
-    co_await Future<>();
+  while (!can_commit_roots(group_, caller_.groups)) {
+    co_await caller_.groups.wait_for_change();
   }
   while (!slots_.empty()) {
     proto::MergeRootsRequest request;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "backend/api/drive_store.h"
+#include "backend/root/pin_table.h"
 #include "backend/root/replica_calls.h"
 
 namespace twinblk::stripe {
@@ -20,6 +21,9 @@ std::string make_slot_record_key(GroupId group_id, std::uint64_t volume_id);
 //
 // It is caught up after it has merged one authoritative replica, or all other in-sync ones, under
 // one version. Until then it stores updates, but its answers decide nothing.
+//
+// Under each version it also merges every other active member, since one that returns may have the
+// only current roots. The group is healthy only after that.
 class RootReplica {
  public:
   // Loads the group's slots. The arguments' references outlive it.
@@ -33,7 +37,7 @@ class RootReplica {
   // These take effect before they first suspend.
   Future<Result<proto::RootSlotResponse>> update_root(proto::UpdateRootRequest request);
   Future<Status> merge_roots(proto::MergeRootsRequest request);
-  Result<proto::RootSlotResponse> read_root(const proto::ReadRootRequest& request) const;
+  Result<proto::RootSlotResponse> read_root(const proto::ReadRootRequest& request);
   Result<proto::ListRootsResponse> list_roots(const proto::ListRootsRequest& request) const;
 
  private:
@@ -55,10 +59,13 @@ class RootReplica {
   // Returns whether more slots follow.
   bool copy_slots(std::uint64_t after_volume_id, SlotList& slots) const;
   Future<Status> merge_slots(const SlotList& slots);
+  // True if `other` adds nothing to the slot that the drive has synced.
+  bool has_stored_slot(const proto::RootSlot& other) const;
   Future<> repeat_record_write(DriveStore::RecordUpdates updates);
 
   Future<> follow_version();
   Future<> catch_up();
+  Future<> merge_active_members();
   // Returns whether the source was authoritative when the merge began.
   Future<bool> merge_source(proto::RootReplicaAddress source);
   Future<> hand_over_slots();
@@ -70,6 +77,9 @@ class RootReplica {
   std::uint64_t persisted_version_ = 0;
   // The session in which it caught up, or for a former member, handed its slots over.
   std::uint64_t caught_up_session_id_ = 0;
+  bool is_merging_ = false;          // It has not merged all active members under this version.
+  bool has_partial_commit_ = false;  // It has stored one under this version.
+  PinTable pins_;
   std::map<std::uint64_t, proto::RootSlot> slots_;  // By volume id, with the unsynced updates.
   std::map<std::uint64_t, Refusals> refusals_;      // By volume id.
   Future<> version_task_;

@@ -41,6 +41,7 @@ class PollingDirectory final : public GroupDirectory {
   void request_refresh_from(DriveId /*drive_id*/) override {}
   Future<> wait_for_change() override { return changed_.wait(); }
   void report_slow_drive(DriveId drive_id) override { slow_drive_ids.insert(drive_id); }
+  bool is_manager_available() const override { return is_manager_available_; }
   const proto::StripeGroup* find_group(GroupId group_id) const override {
     return group_id == GroupId{copy_.group.id()} ? &copy_.group : nullptr;
   }
@@ -77,8 +78,8 @@ class PollingDirectory final : public GroupDirectory {
                       const RootTable& table) {
     while (true) {
       co_await loop.sleep_for(milliseconds(1 + (loop.generate_random() % 200)));
-      if (table.is_manager_running && fabric.is_reachable(name, "manager") &&
-          table.group.version() != copy_.group.version()) {
+      is_manager_available_ = table.is_manager_running && fabric.is_reachable(name, "manager");
+      if (is_manager_available_ && table.group.version() != copy_.group.version()) {
         copy_ = table;
         changed_.notify_all();
       }
@@ -86,6 +87,7 @@ class PollingDirectory final : public GroupDirectory {
   }
 
   RootTable copy_;
+  bool is_manager_available_ = true;
   std::vector<GroupId> unit_group_ids_;
   Condition changed_;
   Future<> task_;
@@ -140,8 +142,10 @@ class RootCluster {
     std::unique_ptr<ServerProcess> process;
   };
 
-  // The first three servers are the group's members.
-  RootCluster(std::uint64_t seed, std::size_t server_count) : simulator(seed) {
+  // The first three servers are the group's members. Further servers than `rack_count` share the
+  // racks of the first.
+  RootCluster(std::uint64_t seed, std::size_t server_count, std::size_t rack_count = SIZE_MAX)
+      : simulator(seed), rack_count_(rack_count) {
     for (std::size_t index = 0; index < server_count; ++index) {
       servers.push_back({.name = fmt::format("storage{}", index)});
       replace_drive(index);
@@ -174,6 +178,7 @@ class RootCluster {
     proto::Drive& drive = table.drives[server.drive_id];
     drive.set_node_name(server.name);
     drive.set_address(server.name);
+    drive.set_rack(fmt::format("rack{}", index % rack_count_));
   }
   const Records& get_records(std::size_t index) const {
     return servers[index].process ? servers[index].process->drive.records : servers[index].records;
@@ -194,7 +199,7 @@ class RootCluster {
 
  private:
   RootMemberObservation observe_drive(DriveId drive_id) {
-    RootMemberObservation observation;
+    RootMemberObservation observation{.rack = table.drives.at(drive_id).rack()};
     const auto server = std::ranges::find(servers, drive_id, &Server::drive_id);
     if (server != servers.end() && server->process && !server->process->loop.is_paused() &&
         fabric.is_reachable(server->name, "manager")) {
@@ -205,6 +210,8 @@ class RootCluster {
       for (const proto::GroupStatus& group : status.groups()) {
         observation.group_version = group.version();
         observation.is_caught_up = group.is_caught_up();
+        observation.is_merging = group.is_merging();
+        observation.has_partial_commit = group.has_partial_commit();
       }
       answer_times_[drive_id] = simulator.get_elapsed_time();
     }
@@ -220,7 +227,7 @@ class RootCluster {
       const bool is_member = std::ranges::count(table.group.members(), to_integer(server.drive_id),
                                                 &proto::GroupMember::drive_id) != 0;
       const bool shares_rack = std::ranges::any_of(kept_drive_ids, [&](DriveId drive_id) {
-        return table.drives.at(drive_id).node_name() == server.name;
+        return table.drives.at(drive_id).rack() == table.drives.at(server.drive_id).rack();
       });
       if (!is_member && !shares_rack && !server.is_draining &&
           observe_drive(server.drive_id).session_id != 0) {
@@ -242,6 +249,7 @@ class RootCluster {
     }
   }
 
+  std::size_t rack_count_;
   SimulatedEventLoop manager_loop_{simulator, "manager"};
   std::map<DriveId, Duration> answer_times_;
   Future<> planner_task_;

@@ -16,7 +16,8 @@ struct SnapshotReaderOptions {
 
 // Any host's reader of one snapshot's own layer, used by one thread. It fences and writes nothing,
 // and reloads the root when a stripe is gone (B7). It outlives its Futures, of which several may be
-// outstanding, and abandoning one is harmless.
+// outstanding, and abandoning one is harmless. If the lease holder deletes stripes faster than it
+// reads them, it pins a root, so an operation completes however fast the volume is overwritten.
 //
 // An operation fails with kNotFound only if the current root lacks the snapshot or is a tombstone.
 // Lost data is kCorruption.
@@ -37,6 +38,8 @@ class SnapshotReader {
 
   // Loads a root that is at least as new as every commit that completed before the call.
   virtual Future<Status> reload_root() = 0;
+  // The same, except that any newer root suffices, so it does not wait for a silent replica.
+  virtual Future<Status> load_newer_root() = 0;
   // Any operation may replace the root, and flattening removes its lower layers. So a read's
   // unwritten blocks belong to the lower layers of the root from before that read began.
   virtual const proto::Root& get_root() const = 0;

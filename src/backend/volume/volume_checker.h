@@ -14,6 +14,8 @@ struct CheckOptions {
   bool reads_data = true;  // Reads every live block, and verifies it against the map.
   // The last holder completed collect_before_release(), so no pending stripe is legitimate.
   bool is_released = false;
+  // With it, a repeated attempt pins its root, so that a busy volume's check ends.
+  EventLoop* loop = nullptr;
 };
 
 struct StripeTotals {

@@ -12,6 +12,7 @@
 #include "metadata/lease/lease_transitions.h"
 #include "metadata/lease/witness_host.h"
 #include "rpc/rpc_server.h"
+#include "rpc/server_probe.h"
 
 namespace twinblk {
 namespace {
@@ -39,6 +40,7 @@ void VolumeRegistry::register_methods(RpcServer& server) {
   server.register_method<proto::ChangeRootRequest, proto::ChangeRootResponse>(roles, handler);
   server.register_method<proto::GetHostReportRequest, proto::HostReport>(roles, handler);
   register_link_probe(server, context_.loop, context_.transport.rpc_client.get_network());
+  register_server_probe(server, context_.transport.rpc_client);
   register_snapshot_cut_methods(server, std::bind_front(&VolumeRegistry::find_controller, this));
   register_migration_methods(server, std::bind_front(&VolumeRegistry::find_controller, this));
 }

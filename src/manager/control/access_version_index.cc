@@ -1,19 +1,27 @@
 #include "manager/control/access_version_index.h"
 
+#include <algorithm>
+
 #include "manager/control/capability_issuer.h"
 #include "manager/snapshots/snapshot_exports.h"
+#include "manager/snapshots/snapshot_records.h"
 
 namespace twinblk {
+namespace {
+
+constexpr std::size_t kMaxRemovalCount = 65536;
+
+}  // namespace
 
 AccessVersionIndex::Entry AccessVersionIndex::decode_record(const KeyValue& record) {
   if (record.key.starts_with(kVolumeKeyPrefix)) {
     if (const auto volume = parse_record<proto::VolumeRecord>(record); volume.is_ok()) {
       return {volume->id(), get_access_version(*volume), record.revision};
     }
-  } else if (record.key.starts_with(kEndedExportKeyPrefix)) {
-    if (const auto ended = parse_record<proto::SnapshotExportRecord>(record);
-        ended.is_ok() && ended->id() != 0) {
-      return {ended->id(), kActiveExportVersion + 1, record.revision};
+  } else if (const bool has_ended = record.key.starts_with(kEndedExportKeyPrefix);
+             has_ended || record.key.starts_with(kSnapshotExportKeyPrefix)) {
+    if (const auto stored = parse_record<proto::SnapshotExportRecord>(record); stored.is_ok()) {
+      return {stored->id(), kActiveExportVersion + (has_ended ? 1 : 0), record.revision};
     }
   }
   return {};
@@ -25,10 +33,17 @@ void AccessVersionIndex::apply_record(const KeyValue& record) {
     if (known->second.object_id == entry.object_id && known->second.version == entry.version) {
       return;
     }
+    if (known->second.object_id != entry.object_id) {
+      removals_.push_back({known->second.object_id, 0, record.revision});
+    }
     changes_.erase({known->second.revision, record.key});
     entries_.erase(known);
   }
-  if (entry.version != 0) {
+  if (removals_.size() > kMaxRemovalCount) {
+    first_revision_ = std::max(first_revision_, removals_.front().revision);
+    removals_.pop_front();
+  }
+  if (entry.object_id != 0) {
     entries_[record.key] = entry;
     changes_.emplace(entry.revision, record.key);
   }
@@ -36,12 +51,28 @@ void AccessVersionIndex::apply_record(const KeyValue& record) {
 
 proto::AccessVersionList AccessVersionIndex::list_changes(const MetadataReplica& replica,
                                                           Revision known_revision) {
+  // The replica has forgotten deletions that this index has not seen.
+  if (revision_ < replica.get_dropped_revision()) {
+    *this = {};
+  }
+  const bool is_new = revision_ == 0;
   for (const KeyValue& record : replica.list_changes("", revision_)) {
     apply_record(record);
     revision_ = record.revision;
   }
+  revision_ = std::max(revision_, replica.get_dropped_revision());
+  first_revision_ = is_new ? revision_ : first_revision_;
   proto::AccessVersionList list;
   list.set_revision(revision_);
+  if (known_revision < first_revision_ || known_revision == 0) {
+    list.set_is_complete(true);
+    known_revision = 0;
+  }
+  for (auto removal = removals_.rbegin();
+       !list.is_complete() && removal != removals_.rend() && removal->revision > known_revision;
+       ++removal) {
+    list.add_removed_ids(removal->object_id);
+  }
   for (auto change = changes_.rbegin(); change != changes_.rend() && change->first > known_revision;
        ++change) {
     const Entry& entry = entries_.at(change->second);

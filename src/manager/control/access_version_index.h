@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <set>
 #include <string>
@@ -11,7 +12,7 @@
 
 namespace twinblk {
 
-// The current capability version of each volume and complete image, by the revision that set it.
+// The current capability version of each volume and snapshot export, by the revision that set it.
 // A request then costs only as much as the leases that changed, and not the trims (I23).
 class AccessVersionIndex {
  public:
@@ -30,6 +31,8 @@ class AccessVersionIndex {
   Revision revision_ = 0;
   std::map<std::string, Entry> entries_;  // By key.
   std::set<std::pair<Revision, std::string>> changes_;
+  std::deque<Entry> removals_;   // In the order of their revisions.
+  Revision first_revision_ = 0;  // `removals_` has all later ones.
 };
 
 }  // namespace twinblk

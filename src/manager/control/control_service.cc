@@ -10,6 +10,7 @@
 #include "manager/conversion/converter.h"
 #include "manager/keys/root_keys.h"
 #include "manager/nodes/stop_registration.h"
+#include "manager/restore/metadata_completeness.h"
 #include "manager/snapshots/snapshot_exports.h"
 #include "metadata/lease/lease_transitions.h"
 #include "metadata/revocations.h"
@@ -263,7 +264,10 @@ Future<Result<proto::ListSnapshotExportsResponse>> ControlService::list_snapshot
 Future<Result<proto::AccessVersionList>> ControlService::list_access_versions(
     const PeerIdentity& /*peer*/, proto::ListAccessVersionsRequest request) {
   CO_RETURN_IF_ERROR(context_.cache.check_freshness());
-  co_return access_versions_.list_changes(context_.store.get_replica(), request.known_revision());
+  proto::AccessVersionList list =
+      access_versions_.list_changes(context_.store.get_replica(), request.known_revision());
+  list.set_reports_removals(require_complete_metadata(context_).is_ok());
+  co_return list;
 }
 
 Future<Result<proto::GetVolumeKeysResponse>> ControlService::get_volume_keys(

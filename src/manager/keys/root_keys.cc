@@ -69,6 +69,12 @@ Future<Status> authorize_host(ManagerContext& context, std::string host,
 
 Future<Result<proto::Root>> read_volume_root(ManagerContext& context, std::uint64_t volume_id,
                                              std::uint64_t root_group_id) {
+  // B5: the record is read first, so a root below its anchor is rolled back.
+  const Result<proto::VolumeRecord> volume = co_await context.records.read_volume(volume_id);
+  if (volume.get_status().get_code() != ErrorCode::kNotFound) {
+    CO_RETURN_IF_ERROR(volume);
+  }
+  const RootVersion anchor = volume.is_ok() ? decode_root_anchor(*volume) : RootVersion();
   const auto root_register = stripe::create_root_register(
       context.loop, context.rpc_client, context.volume_roots->get_groups(), VolumeId{volume_id},
       stripe::GroupId{root_group_id});
@@ -77,6 +83,15 @@ Future<Result<proto::Root>> read_volume_root(ManagerContext& context, std::uint6
   if (root.get_status().get_code() == ErrorCode::kTimeout) {
     co_return make_error(ErrorCode::kTimeout, "the storage nodes of root group {:x} do not answer",
                          root_group_id);
+  }
+  if (root.is_ok() && !root->is_tombstone() &&
+      !stripe::get_root_version(*root).satisfies_anchor(anchor)) {
+    co_return make_error(ErrorCode::kRefused,
+                         "the drives of root group {:x} are rolled back: the root of volume {} has "
+                         "epoch={} commit_number={}, expected at least epoch={} commit_number={}; "
+                         "return their current contents",
+                         root_group_id, volume->name(), root->epoch(), root->commit_number(),
+                         anchor.epoch, anchor.commit_number);
   }
   co_return std::move(root);
 }

@@ -12,7 +12,8 @@ namespace twinblk {
 
 using WrappedKeys = google::protobuf::RepeatedPtrField<proto::WrappedKey>;
 
-// Gives kTimeout while the root's replicas do not answer.
+// Gives kTimeout while the root's replicas do not answer, and kRefused if the root is missing or
+// below the anchor of the volume's record.
 Future<Result<proto::Root>> read_volume_root(ManagerContext& context, std::uint64_t volume_id,
                                              std::uint64_t root_group_id);
 

@@ -65,6 +65,9 @@ class FleetView {
   // These require a drive of the view.
   std::size_t get_index(std::uint64_t drive_id) const { return indexes_.at(drive_id); }
   const DriveView& get_drive(std::uint64_t drive_id) const { return drives_[get_index(drive_id)]; }
+  std::string_view get_rack(const proto::GroupMember& member) const {
+    return get_drive(member.drive_id()).record.rack();
+  }
   bool contains_drive(std::uint64_t drive_id) const { return indexes_.contains(drive_id); }
 
   std::uint32_t get_node_count() const { return node_count_; }

@@ -56,6 +56,12 @@ std::set<GroupId> list_dependent_groups(const GroupTable& table, DriveId drive_i
   return group_ids;
 }
 
+int count_working_root_racks(const GroupTable& table, GroupId group_id) {
+  return count_in_sync_racks(*table.find_group(group_id), table, [&](const Member& member) {
+    return !table.find_drive(DriveId{member.drive_id()})->is_suspended();
+  });
+}
+
 class ActiveController final : public GroupController {
  public:
   ActiveController(EventLoop& loop, MetadataStore& store, RpcClient& rpc_client,
@@ -146,11 +152,7 @@ class ActiveController final : public GroupController {
     for (std::size_t index = 0; index < group_ids.size() && best_count < kRootReplicaCount;
          ++index) {
       const GroupId group_id = group_ids[(offset + index) % group_ids.size()];
-      const std::ptrdiff_t count = std::ranges::count_if(
-          get_table().find_group(group_id)->members(), [&](const Member& member) {
-            return member.state() == Member::IN_SYNC &&
-                   !get_table().find_drive(DriveId{member.drive_id()})->is_suspended();
-          });
+      const int count = count_working_root_racks(get_table(), group_id);
       if (count > best_count) {
         best_count = count;
         best_id = group_id;

@@ -18,11 +18,15 @@ using Member = proto::GroupMember;
 constexpr std::size_t kMaxListedCount = 10;
 constexpr std::uint64_t kWarningFillPercent = 80;
 
+// Replicas in one rack count as one.
 int count_serving_root_replicas(const Group& group, const FleetView& view) {
-  return static_cast<int>(std::ranges::count_if(group.members(), [&](const Member& member) {
-    const DriveView& drive = view.get_drive(member.drive_id());
-    return member.state() == Member::IN_SYNC && drive.report != nullptr;
-  }));
+  return count_root_racks(
+      group.members(),
+      [&](const Member& member) {
+        return member.state() == Member::IN_SYNC &&
+               view.get_drive(member.drive_id()).report != nullptr;
+      },
+      [&](const Member& member) { return view.get_rack(member); });
 }
 
 bool is_unreadable_group(const Group& group, const FleetView& view) {
@@ -178,7 +182,8 @@ class HealthAssessor {
       add_drive_problem(drive, "is suspended because it was slow or unreachable");
     } else if (status.missing_unit_count() > 0) {
       add_drive_problem(drive, "has missing or damaged units that await repair");
-    } else if (member.state() != Member::IN_SYNC || !drive.has_all_units(group)) {
+    } else if (member.state() != Member::IN_SYNC || !drive.has_all_units(group) ||
+               status.is_merging()) {
       add_drive_problem(drive, "is catching up");
     }
     return status.lost_unit_count() > 0;

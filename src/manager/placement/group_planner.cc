@@ -261,11 +261,14 @@ class GroupPlanner {
 
   // A group whose lost members have no replacement must not keep a working one from being created.
   bool is_usable_group(const Group& group) const {
-    const auto count = std::ranges::count_if(group.members(), [&](const Member& member) {
+    const auto is_usable = [&](const Member& member) {
       return is_active_member(member) && !view_.get_drive(member.drive_id()).is_overdue;
-    });
-    return count >= (group.kind() == Group::ROOTS ? kMinInSyncRootReplicaCount
-                                                  : get_code(group).get_unit_count());
+    };
+    if (group.kind() == Group::ROOTS) {
+      const auto get_rack = [&](const Member& member) { return view_.get_rack(member); };
+      return count_root_racks(group.members(), is_usable, get_rack) >= kMinInSyncRootReplicaCount;
+    }
+    return std::ranges::count_if(group.members(), is_usable) >= get_code(group).get_unit_count();
   }
 
   // Only data units serve reads, so they go to the drives that have the fewest.

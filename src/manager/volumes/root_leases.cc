@@ -6,11 +6,15 @@
 #include <utility>
 #include <vector>
 
+#include "backend/root/root_racks.h"
 #include "base/probe.h"
+#include "manager/placement/server_poll.h"
 #include "manager/volumes/attachment.h"
 #include "manager/volumes/volume_catalog.h"
+#include "manager/volumes/volume_roots.h"
 #include "metadata/generation.h"
 #include "metadata/lease/lease_transitions.h"
+#include "metadata/lease/migration_transitions.h"
 #include "metadata/lease/root_lease_transitions.h"
 
 namespace twinblk {
@@ -41,6 +45,41 @@ Future<bool> check_any_host_answers(ManagerContext& context, const proto::Volume
   co_return false;
 }
 
+// True if `host` answers, but reaches too few of the working replicas of the volume's root.
+Future<bool> check_host_is_isolated(ManagerContext& context, const proto::NodeRecord& host,
+                                    const proto::VolumeRecord& record) {
+  if (context.volume_roots == nullptr) {
+    co_return false;
+  }
+  const stripe::GroupTable& table = context.volume_roots->get_controller().get_table();
+  const proto::StripeGroup* group = table.find_group(stripe::GroupId{record.root_group_id()});
+  std::vector<Endpoint> servers;
+  for (int index = 0; group != nullptr && index < group->members_size(); ++index) {
+    const proto::GroupMember& member = group->members(index);
+    const proto::Drive& drive = *table.find_drive(stripe::DriveId{member.drive_id()});
+    if (member.state() == proto::GroupMember::IN_SYNC && !drive.is_suspended()) {
+      servers.push_back({drive.node_name(), drive.address()});
+    }
+  }
+  const std::vector<Endpoint> hosts(1, get_volume_endpoint(host, record));
+  const std::vector<bool> are_reachable =
+      co_await stripe::probe_servers(context.rpc_client, hosts, servers, kHolderPingTimeout);
+  co_return std::ranges::count(are_reachable, true) <
+      std::min<std::ptrdiff_t>(std::ssize(are_reachable), stripe::kMinInSyncRootReplicaCount);
+}
+
+// A holder that has a guest or a copy of the log is never replaced by a root lease.
+Future<bool> check_root_lease_is_isolated(ManagerContext& context, const proto::VolumeView& view) {
+  const proto::VolumeRecord& record = view.volume();
+  const std::string& host = record.lease().host();
+  const proto::NodeRecord* node = find_view_node(view, host);
+  if (node == nullptr || record.attachment().host() == host || has_copy_on_host(record, host) ||
+      is_migration_open(record.migration())) {
+    return Future<bool>::make_ready(false);
+  }
+  return check_host_is_isolated(context, *node, record);
+}
+
 // A copy may wait for the space that other work frees (B8), so it counts only against other copies.
 std::size_t count_root_leases(const MetadataCache& cache, const std::string& host,
                               std::size_t max_lease_count) {
@@ -56,11 +95,12 @@ std::size_t count_root_leases(const MetadataCache& cache, const std::string& hos
 
 // A random sample, so that managers that choose at the same time choose different hosts. The least
 // loaded host is first.
-std::vector<proto::NodeRecord> sample_hosts(ManagerContext& context, std::size_t max_lease_count) {
+std::vector<proto::NodeRecord> sample_hosts(ManagerContext& context, std::size_t max_lease_count,
+                                            std::string_view excluded_host) {
   std::vector<const proto::NodeRecord*> hosts;
   for (const auto& [name, node] : context.cache.get_nodes()) {
     if (node.role() == proto::NODE_ROLE_HOST && !node.is_draining() && !node.is_removed() &&
-        is_fully_registered(node)) {
+        is_fully_registered(node) && name != excluded_host) {
       hosts.push_back(&node);
     }
   }
@@ -83,8 +123,9 @@ std::vector<proto::NodeRecord> sample_hosts(ManagerContext& context, std::size_t
 
 Future<Result<proto::NodeRecord>> choose_host(ManagerContext& context,
                                               const proto::VolumeRecord& record,
-                                              std::size_t max_lease_count) {
-  const std::vector<proto::NodeRecord> hosts = sample_hosts(context, max_lease_count);
+                                              std::size_t max_lease_count, bool excludes_holder) {
+  const std::vector<proto::NodeRecord> hosts = sample_hosts(
+      context, max_lease_count, excludes_holder ? std::string_view(record.lease().host()) : "");
   std::vector<Ping> pings;
   pings.reserve(hosts.size());
   for (const proto::NodeRecord& host : hosts) {
@@ -159,9 +200,13 @@ Future<Status> ensure_lease_holder(Operation& operation, proto::VolumeView& view
   ManagerContext& context = operation.context;
   const proto::VolumeRecord& record = view.volume();
   const std::set<std::string> holder{record.lease().host()};
+  Future<bool> isolation_check = check_root_lease_is_isolated(context, view);
   const bool has_holder = co_await check_any_host_answers(context, view, holder);
   if (has_holder) {
-    co_return Status();
+    const bool is_isolated = co_await isolation_check;
+    if (!is_isolated) {
+      co_return Status();
+    }
   }
   Status status = co_await confirm_hosts_are_lost(operation, view);
   CO_RETURN_IF_ERROR(status);
@@ -170,8 +215,21 @@ Future<Status> ensure_lease_holder(Operation& operation, proto::VolumeView& view
     status = co_await wait_for_durable_records(operation);
     CO_RETURN_IF_ERROR(status);
   }
-  const Result<proto::NodeRecord> host = co_await choose_host(context, record, max_lease_count);
+  const Result<proto::NodeRecord> host =
+      co_await choose_host(context, record, max_lease_count, has_holder);
   CO_RETURN_IF_ERROR(host);
+  // If the storage nodes are the cause, another host would only interrupt the holder.
+  if (has_holder) {
+    const bool is_isolated = co_await check_host_is_isolated(context, *host, record);
+    if (is_isolated) {
+      co_return make_error(ErrorCode::kTimeout,
+                           "host {} holds the lease of volume {}, and neither it nor host {} "
+                           "reaches the storage nodes of root group {:x}",
+                           record.lease().host(), record.name(), host->name(),
+                           record.root_group_id());
+    }
+    COUNT_PROBE("manager.isolated_holder_replaced");
+  }
   Result<Transaction> transaction = reserve_root_lease(context.cache, *host, max_lease_count);
   CO_RETURN_IF_ERROR(transaction);
   grant_root_lease(*view.mutable_volume(), host->name(),

@@ -112,7 +112,8 @@ Future<Result<NamedVolume>> create_target(Operation& operation,
   record.set_weight(source.weight());
   record.set_limit_iops(source.limit_iops());
   *record.mutable_parent() = make_parent(source, /*snapshot_id=*/0, source.size_bytes());
-  CO_RETURN_IF_ERROR(assign_root_group(operation, record));
+  const Status status = co_await assign_responsive_root_group(operation, record);
+  CO_RETURN_IF_ERROR(status);
   Transaction conditions;
   co_return co_await insert_volume(operation, std::move(target), std::move(conditions));
 }

@@ -75,7 +75,7 @@ Future<Result<admin::v1::VolumeCheck>> try_check_volume(
   const auto store = client.open_store(volume_id, Epoch{0});
   const auto root_register = stripe::create_root_register(
       context.loop, context.rpc_client, groups, volume_id, stripe::GroupId{record.root_group_id()});
-  const stripe::CheckOptions options{.reads_data = !request.skips_data()};
+  const stripe::CheckOptions options{.reads_data = !request.skips_data(), .loop = &context.loop};
   Result<stripe::CheckReport> report =
       co_await stripe::check_volume(*store, *root_register, options);
   if (!report.is_ok()) {

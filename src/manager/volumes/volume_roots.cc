@@ -1,5 +1,7 @@
 #include "manager/volumes/volume_roots.h"
 
+#include <map>
+#include <tuple>
 #include <utility>
 
 #include "backend/root/root_client.h"
@@ -10,6 +12,22 @@
 #include "manager/volumes/attachment.h"
 
 namespace twinblk {
+namespace {
+
+// A probe without an answer continues, and one of another group starts after this.
+constexpr Duration kProbeDelay = std::chrono::milliseconds(250);
+constexpr std::size_t kMaxProbeCount = 16;
+
+// Any answer will do, so the volume id need not exist.
+Future<> probe_root_group(ManagerContext& context, stripe::GroupId group_id,
+                          Promise<stripe::GroupId>& answer) {
+  const auto root_register = stripe::create_root_register(
+      context.loop, context.rpc_client, context.volume_roots->get_groups(), VolumeId{1}, group_id);
+  std::ignore = co_await root_register->read_root();
+  answer.set_value(group_id);
+}
+
+}  // namespace
 
 VolumeRoots::VolumeRoots(ManagerContext& context, stripe::GroupController& controller,
                          ManagerClient& manager_client)
@@ -31,6 +49,29 @@ Status assign_root_group(Operation& operation, proto::VolumeRecord& record) {
   }
   record.set_root_group_id(to_integer(*group_id));
   return {};
+}
+
+Future<Status> assign_responsive_root_group(Operation& operation, proto::VolumeRecord& record) {
+  Promise<stripe::GroupId> promise;
+  Future<stripe::GroupId> answer = promise.get_future();
+  std::map<std::uint64_t, Future<>> probes;  // By group id.
+  while (!answer.is_ready()) {
+    CO_RETURN_IF_ERROR(assign_root_group(operation, record));
+    const std::uint64_t group_id = record.root_group_id();
+    if (!probes.contains(group_id)) {
+      if (probes.size() == kMaxProbeCount) {
+        probes.erase(probes.begin());
+      }
+      probes[group_id] = probe_root_group(operation.context, stripe::GroupId{group_id}, promise);
+    }
+    operation.pending_step =
+        fmt::format("the storage nodes of root group {:x} do not answer", group_id);
+    Future<> timer = operation.context.loop.sleep_for(kProbeDelay);
+    co_await wait_for_any(answer, timer);
+  }
+  record.set_root_group_id(to_integer(answer.get_value()));
+  operation.pending_step = "etcd has not answered";
+  co_return Status();
 }
 
 Future<Status> complete_root_creation(Operation& operation, proto::VolumeView& view) {

@@ -5,14 +5,12 @@
 #include <functional>
 
 #include "metadata/placement/group_table.h"
+#include "rpc/server_probe.h"
 
 namespace twinblk::stripe {
 namespace {
 
 using Update = proto::GroupTableUpdate;
-
-constexpr int kMaxProbedServerCount = 16384;
-constexpr std::uint32_t kMaxProbeTimeoutMs = 10'000;
 
 class DirectoryService final : public ServerService {
  public:
@@ -28,8 +26,7 @@ class DirectoryService final : public ServerService {
         });
     server.register_method<proto::ListStoredGroupsRequest, Update>(
         {"manager"}, std::bind_front(&DirectoryService::list_stored_groups, this));
-    server.register_method<proto::ProbeServersRequest, proto::ProbeServersResponse>(
-        {"manager"}, std::bind_front(&DirectoryService::probe_servers, this));
+    register_server_probe(server, context.rpc_client);
   }
 
   void describe_drive(proto::DriveStatus& status) const override {
@@ -63,27 +60,6 @@ class DirectoryService final : public ServerService {
         co_return make_error(ErrorCode::kCorruption, "drive_id={:x}: record key={} is malformed",
                              request.body.drive_id(), record->first);
       }
-    }
-    co_return response;
-  }
-
-  Future<Result<Message<proto::ProbeServersResponse>>> probe_servers(
-      const PeerIdentity& /*peer*/, Message<proto::ProbeServersRequest> request) {
-    if (request.body.servers_size() > kMaxProbedServerCount) {
-      co_return make_error(ErrorCode::kInvalidArgument, "server_count={} exceeds {}",
-                           request.body.servers_size(), kMaxProbedServerCount);
-    }
-    const CallOptions options{.timeout = std::chrono::milliseconds(
-                                  std::min(request.body.timeout_ms(), kMaxProbeTimeoutMs))};
-    std::vector<Future<Result<Message<proto::EmptyResponse>>>> pings;
-    for (const auto& server : request.body.servers()) {
-      pings.push_back(context_.rpc_client.call<proto::EmptyResponse>(
-          {server.node_name(), server.address()}, proto::PingRequest(), options));
-    }
-    Message<proto::ProbeServersResponse> response;
-    for (auto& ping : pings) {
-      co_await wait_for_any(ping);
-      response.body.add_is_reachable(ping.get_value().is_ok());
     }
     co_return response;
   }

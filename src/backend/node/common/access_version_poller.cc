@@ -1,6 +1,5 @@
 #include "backend/node/common/access_version_poller.h"
 
-#include <algorithm>
 #include <chrono>
 #include <tuple>
 
@@ -16,10 +15,8 @@ constexpr Duration kCallTimeout = std::chrono::seconds(5);
 Future<Status> AccessVersionPoller::load_versions() {
   const auto list = co_await manager_client_.call<proto::AccessVersionList>(request_, kCallTimeout);
   CO_RETURN_IF_ERROR(list);
-  for (int index = 0; index < std::min(list->object_ids_size(), list->versions_size()); ++index) {
-    table_.raise_version(list->object_ids(index), list->versions(index));
-  }
-  request_.set_known_revision(list->revision());
+  table_.apply_versions(*list);
+  request_.set_known_revision(table_.get_listed_revision());
   co_return Status();
 }
 

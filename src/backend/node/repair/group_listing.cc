@@ -52,6 +52,8 @@ bool merge_next_stripe(const UnitGroup& group, std::size_t own_index,
       unit.is_damaged |= cursor.member_index == own_index;
     } else {
       listing.digests[cursor.member_index] += hash_stripe_id(*id);
+      unit.has_other_index |= cursor.member_index == own_index &&
+                              entry->unit_index() != group.members[own_index].unit_index;
     }
     if (entry->unit_index() == group.members[cursor.member_index].unit_index &&
         entry->stripe_page_count() > 0 && entry->stripe_page_count() <= kMaxStripePageCount) {

@@ -25,7 +25,11 @@ struct MissingUnit {
   std::uint32_t stripe_page_count = 0;
   MemberMask sources = 0;  // The members with an intact unit.
   MemberMask damaged_sources = 0;
+  // The member stores a unit that is damaged, or is intact and has another index than its own.
   bool is_damaged = false;
+  bool has_other_index = false;
+
+  bool is_unusable() const { return is_damaged || has_other_index; }
 };
 
 // One member's comparison with the others. They are listed over time, not at one instant.

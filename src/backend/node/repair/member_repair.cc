@@ -23,9 +23,10 @@ constexpr Duration kListingIntervalPerEntry = 20us;
 
 }  // namespace
 
-GroupSummary get_group_summary(const DriveStore& drive, GroupId group_id) {
+const GroupSummary& get_group_summary(const DriveStore& drive, GroupId group_id) {
+  static const GroupSummary empty_summary;
   const auto summary = drive.get_group_summaries().find(group_id);
-  return summary == drive.get_group_summaries().end() ? GroupSummary() : summary->second;
+  return summary == drive.get_group_summaries().end() ? empty_summary : summary->second;
 }
 
 MemberRepair::MemberRepair(DriveRepairContext& context, UnitGroup group)
@@ -40,10 +41,20 @@ bool MemberRepair::needs_fenced_listing() const {
   });
 }
 
+// An old image of the drive has the units of its index at that time, which no digest shows.
+std::uint64_t MemberRepair::count_unusable_units() const {
+  const GroupSummary& summary = get_group_summary(context_.drive, group_.id);
+  std::uint64_t count = summary.damaged_unit_count;
+  for (const auto& [unit_index, unit_count] : summary.intact_unit_counts) {
+    count += unit_index != own_index_ ? unit_count : 0;
+  }
+  return count;
+}
+
 bool MemberRepair::needs_listing(const Digests& digests) const {
-  const GroupSummary own = get_group_summary(context_.drive, group_.id);
+  const GroupSummary& own = get_group_summary(context_.drive, group_.id);
   const bool has_new_member = (answering_members_ & ~listed_members_) != 0;
-  if (is_listing_outdated_ || own.damaged_unit_count != known_damaged_count_ ||
+  if (is_listing_outdated_ || count_unusable_units() != known_unusable_count_ ||
       (has_new_member && (needs_fenced_listing() || !entries_.empty()))) {
     return true;
   }
@@ -119,9 +130,9 @@ void MemberRepair::apply_listing(GroupListing listing) {
   }
   Entries previous_entries = std::exchange(entries_, {});
   queue_.clear();
-  known_damaged_count_ = 0;
+  known_unusable_count_ = 0;
   for (const auto& [id, unit] : listing.missing_units) {
-    known_damaged_count_ += unit.is_damaged ? 1 : 0;
+    known_unusable_count_ += unit.is_unusable() ? 1 : 0;
     auto previous = previous_entries.extract(id);
     Entry entry = previous ? previous.mapped() : Entry{.discovery_time = now};
     if (entry.stage == Stage::kQueued || (unit.sources & ~entry.unit.sources) != 0) {
@@ -129,7 +140,7 @@ void MemberRepair::apply_listing(GroupListing listing) {
     }
     entry.stage = entry.stage == Stage::kQueued ? Stage::kNeeded : entry.stage;
     entry.unit = unit;
-    entry.is_overdue |= !is_compared_ || unit.is_damaged;
+    entry.is_overdue |= !is_compared_ || unit.is_unusable();
     erase_if_resolved(entries_.emplace_hint(entries_.end(), id, entry));
   }
   // A rebuilt unit is listed before it is read back.
@@ -152,9 +163,9 @@ bool MemberRepair::erase_if_resolved(Entries::iterator entry) {
   }
   if (is_stored) {
     for (std::uint64_t& difference : known_differences_) {
-      difference -= hash_stripe_id(id);
+      difference -= entry->second.unit.has_other_index ? 0 : hash_stripe_id(id);
     }
-    known_damaged_count_ -= entry->second.unit.is_damaged ? 1 : 0;
+    known_unusable_count_ -= entry->second.unit.is_unusable() ? 1 : 0;
   }
   entries_.erase(entry);
   return true;
@@ -305,9 +316,8 @@ void MemberRepair::finish_rebuild(const StripeId& stripe_id, const Status& resul
 
 void MemberRepair::describe_member(proto::GroupStatus& status) const {
   const TimePoint now = context_.server.loop.get_time();
-  const std::uint64_t damaged_count =
-      get_group_summary(context_.drive, group_.id).damaged_unit_count;
-  std::uint64_t missing_count = damaged_count - std::min(damaged_count, known_damaged_count_);
+  const std::uint64_t unusable_count = count_unusable_units();
+  std::uint64_t missing_count = unusable_count - std::min(unusable_count, known_unusable_count_);
   std::uint64_t lost_count = 0;
   bool has_unchecked_entry = false;
   // Otherwise an unreferenced stripe may be a completed write whose commit is yet to come (B7).

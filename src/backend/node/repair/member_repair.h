@@ -14,7 +14,7 @@
 namespace twinblk::stripe {
 
 // It is empty for a group without units.
-GroupSummary get_group_summary(const DriveStore& drive, GroupId group_id);
+const GroupSummary& get_group_summary(const DriveStore& drive, GroupId group_id);
 
 // What the members on one drive share.
 struct DriveRepairContext {
@@ -72,6 +72,8 @@ class MemberRepair {
   };
   using Entries = std::map<StripeId, Entry>;
 
+  // The stored units that are damaged or have another index.
+  std::uint64_t count_unusable_units() const;
   bool needs_listing(const Digests& digests) const;
   // Negative if the unit cannot be obtained from the members that answer.
   int compute_margin(const MissingUnit& unit) const;
@@ -98,7 +100,7 @@ class MemberRepair {
   MemberMask listed_members_ = 0;
   // By member: its digest minus this member's. Writes and deletions on both do not change that.
   std::vector<std::uint64_t> known_differences_;
-  std::uint64_t known_damaged_count_ = 0;
+  std::uint64_t known_unusable_count_ = 0;
   bool is_listing_outdated_ = false;
   TimePoint next_listing_time_;
 

@@ -154,6 +154,25 @@ Future<Result<BlockData>> obtain_unit(ServerContext& context, DriveStore& drive,
   co_return BlockData::from_bytes(decode_unit(request.code, inputs, request.unit.unit_index));
 }
 
+// False if the group has changed during the rebuild, or this server's copy of it is old (B7).
+bool is_own_unit(const ServerContext& context, const DriveStore& drive,
+                 const UnitDescriptor& unit) {
+  const Result<UnitGroup> group = load_unit_group(context.groups, unit.group_id);
+  const UnitLocation* member = group.is_ok() ? group->find_member(drive.get_drive_id()) : nullptr;
+  return member != nullptr && member->unit_index == unit.unit_index &&
+         group->version >= drive.get_group_version(unit.group_id);
+}
+
+// A drive stores one unit of a stripe. One of another index is erased only for a verified unit.
+Future<Status> erase_unit_of_other_index(DriveStore& drive, const RebuildRequest& request) {
+  const std::optional<UnitDescriptor> stored = drive.find_unit(request.unit.stripe_id);
+  if (!stored || stored->unit_index == request.unit.unit_index || request.decodes_by_rows) {
+    return Future<Status>::make_ready();
+  }
+  COUNT_PROBE("repair.unit_of_other_index_replaced");
+  return drive.delete_units({request.unit.stripe_id});
+}
+
 }  // namespace
 
 Future<Status> rebuild_unit(ServerContext& context, DriveStore& drive, RebuildRequest request) {
@@ -164,6 +183,12 @@ Future<Status> rebuild_unit(ServerContext& context, DriveStore& drive, RebuildRe
     co_return Status();
   }
   CO_RETURN_IF_ERROR(data);
+  if (!is_own_unit(context, drive, request.unit)) {
+    co_return make_error(ErrorCode::kNotFound, "group_id={:x} no longer gives it unit_index={}",
+                         request.unit.group_id, request.unit.unit_index);
+  }
+  const Status erasure = co_await erase_unit_of_other_index(drive, request);
+  CO_RETURN_IF_ERROR(erasure);
   request.unit.is_damaged = request.decodes_by_rows;
   Future<Status> write = drive.write_unit(request.unit, {data->bytes}, data->checksums,
                                           SpaceClass::kRepair, context.loop.get_time() + tag.slack);

@@ -48,6 +48,7 @@ void UnitIndex::update_totals(const StoredUnit& unit, GroupSummary& summary, boo
     update(summary.damaged_unit_count, 1);
   } else {
     update(summary.digest, hash_stripe_id(descriptor.stripe_id));
+    update(summary.intact_unit_counts[descriptor.unit_index], 1);
   }
 }
 

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <deque>
+#include <optional>
 #include <utility>
 
 #include "backend/volume/checker/map_verifier.h"
+#include "backend/volume/root_pin.h"
 #include "base/probe.h"
 
 namespace twinblk::stripe {
@@ -14,13 +16,45 @@ constexpr int kMaxAttemptCount = 20;
 constexpr std::size_t kMaxConcurrentStripeCount = 8;
 constexpr std::uint32_t kUndersizedPageCount = kMaxDataPageCount / 4;
 
+constexpr Duration kPinProgressTimeout = std::chrono::seconds(10);
+
+// Reads the roots of successive attempts, and pins each but the first until the next or end_pin().
+class PinningRootReader {
+ public:
+  PinningRootReader(StripeStore& store, RootRegister& root_register, EventLoop* loop)
+      : store_(store), root_register_(root_register), loop_(loop) {}
+
+  Future<Result<proto::Root>> read_next_root() {
+    end_pin();
+    if (!std::exchange(has_read_, true) || loop_ == nullptr) {
+      return root_register_.read_root();
+    }
+    extension_ =
+        pin_.emplace(*loop_, root_register_).extend_during_reads(store_, kPinProgressTimeout);
+    return root_register_.read_snapshot_root(
+        {.needs_current_root = true, .pin_id = pin_->get_id()});
+  }
+  void end_pin() {
+    extension_ = {};
+    pin_.reset();
+  }
+
+ private:
+  StripeStore& store_;
+  RootRegister& root_register_;
+  EventLoop* loop_;
+  bool has_read_ = false;
+  std::optional<RootPin> pin_;
+  Future<> extension_;
+};
+
 // One attempt to check one root.
 class RootChecker {
  public:
   RootChecker(StripeStore& store, RootRegister& root_register, CheckOptions options)
       : plain_store_(store), store_(store), root_register_(root_register), options_(options) {}
 
-  Future<Result<CheckReport>> check_root(proto::Root root) {
+  Future<Result<CheckReport>> check_root(proto::Root root, PinningRootReader& reader) {
     Result<Catalog> catalog = co_await load_catalog(store_, root);
     CO_RETURN_IF_ERROR(catalog);
     catalog_ = std::move(*catalog);
@@ -35,6 +69,7 @@ class RootChecker {
     if (*is_map_deleted) {
       co_return make_error(ErrorCode::kUnavailable, "the writer replaced the map during the check");
     }
+    reader.end_pin();
     std::deque<Future<>> checks;
     for (const auto& [ordinal, stripe] : catalog_.stripes) {
       checks.push_back(check_stripe(stripe, (*references)[ordinal]));
@@ -163,8 +198,9 @@ class RootChecker {
     std::map<StripeId, StripeFinding>& findings = store_.get_findings();
     std::erase_if(findings, [](const auto& entry) { return entry.second.is_healthy(); });
     Result<Catalog> current = Catalog{};
+    PinningRootReader reader(plain_store_, root_register_, options_.loop);
     for (int attempt = 0; attempt < kMaxAttemptCount && !findings.empty(); ++attempt) {
-      const Result<proto::Root> root = co_await root_register_.read_root();
+      const Result<proto::Root> root = co_await reader.read_next_root();
       CO_RETURN_IF_ERROR(root);
       if (get_root_version(*root) == report_.state.version) {
         break;
@@ -214,16 +250,17 @@ class RootChecker {
 
 Future<Result<CheckReport>> check_volume(StripeStore& store, RootRegister& root_register,
                                          CheckOptions options) {
-  Result<proto::Root> root = co_await root_register.read_root();
+  PinningRootReader reader(store, root_register, options.loop);
+  Result<proto::Root> root = co_await reader.read_next_root();
   for (int attempt = 1;; ++attempt) {
     CO_RETURN_IF_ERROR(root);
     const RootVersion version = get_root_version(*root);
     RootChecker checker(store, root_register, options);
-    Result<CheckReport> report = co_await checker.check_root(*root);
+    Result<CheckReport> report = co_await checker.check_root(*root, reader);
     if (report.is_ok() || attempt == kMaxAttemptCount) {
       co_return std::move(report);
     }
-    root = co_await root_register.read_root();
+    root = co_await reader.read_next_root();
     if (root.is_ok() && get_root_version(*root) == version) {
       co_return std::move(report);
     }

@@ -33,6 +33,7 @@ Future<> delete_retired_stripes(VolumeContext& context) {
       co_await context.changed.wait();
       continue;
     }
+    co_await context.root_register.wait_for_readers(context.retired.front().version);
     std::vector<StripePointer> pointers;
     for (const StripeDescriptor& stripe : context.retired.front().stripes) {
       context.stripes.remove_pointer(stripe.ordinal);
@@ -52,6 +53,8 @@ Future<> publish_anchored_checkpoints(VolumeContext& context) {
       co_await context.changed.wait();
       continue;
     }
+    // The storage nodes delete every stripe that the published checkpoint excludes.
+    co_await context.root_register.wait_for_readers(context.checkpoints[count - 1].version);
     const Semaphore::Permit permit = co_await context.commit_mutex.acquire();
     proto::Root root = context.root;
     encode_stripe_pointer(context.checkpoints[count - 1].pointer,

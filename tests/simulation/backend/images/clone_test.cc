@@ -5,7 +5,6 @@
 #include "metadata/lease/capability_fetcher.h"
 #include "proto/stripe_root_service.pb.h"
 #include "proto/stripe_unit.pb.h"
-#include "support/checkers/targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -274,9 +273,9 @@ TEST_F(CloneTest, CollectedParentIsReadWithoutManagersAndOneStorageNode) {
   simulator.run_for(20s);
   kill_managers();
   cluster->crash_node(cluster->get_node("storage1"), CrashMode::kProcessKill);
-  const auto read = guests["clone"]->get_volume().read(to_byte_range({64, 128}));
-  expect_at_least("is_read_complete", simulator.run_until([&] { return read.is_ready(); }, 20s), 1,
-                  ExpectedFailure{});
+  const Duration start_time = simulator.get_elapsed_time();
+  EXPECT_EQ(read_blocks("clone", {64, 128}), 2);
+  EXPECT_LT(simulator.get_elapsed_time() - start_time, 1s);
 }
 
 // Sends requests about "source" with the certificate of host1.
@@ -304,6 +303,29 @@ class ParentAccessTest : public CloneFixture {
     const auto response = simulator.run_until_ready(client->call<proto::EmptyResponse>(
         {"storage0", "storage0:7000"}, request, {.timeout = 2s}));
     return response.get_status().get_message().find("has no capability") != std::string_view::npos;
+  }
+
+  void restart_storage_node() {
+    cluster->crash_node(cluster->get_node("storage0"), CrashMode::kProcessKill);
+    cluster->start_node(cluster->get_node("storage0"));
+    simulator.run_for(2s);
+  }
+
+  // `end_access` ends what the host's reader capability depends on.
+  void expect_lasting_denial(const std::function<void()>& end_access) {
+    ASSERT_EQ(fetch_capability(), ErrorCode::kOk);
+    EXPECT_FALSE(is_denied<proto::ReadUnitRequest>());
+    restart_storage_node();
+    simulator.run_for(6s);
+    EXPECT_FALSE(is_denied<proto::ReadUnitRequest>());
+
+    end_access();
+    simulator.run_for(6s);
+    EXPECT_TRUE(is_denied<proto::ReadUnitRequest>());
+    simulator.run_for(30s);
+    restart_managers();
+    restart_storage_node();
+    EXPECT_TRUE(is_denied<proto::ReadUnitRequest>());
   }
 
   std::uint64_t source_id = 0;
@@ -334,6 +356,23 @@ TEST_F(ParentAccessTest, I23HostReadsAParentOnlyWhileItHasACloneAndNeverWritesIt
   EXPECT_EQ(fetch_capability(), ErrorCode::kPermissionDenied);
   EXPECT_TRUE(is_denied<proto::ReadRootRequest>());
   EXPECT_TRUE(is_denied<proto::ReadUnitRequest>());
+}
+
+TEST_F(ParentAccessTest, I23CapabilityOfAnEndedExportIsRefusedAfterAStorageNodeRestarts) {
+  create_snapshot("source@exported");
+  auto attachment = make_request<admin::v1::AttachSnapshotRequest>("source@exported");
+  attachment.set_host("host1");
+  require_success(run_command(&Manager::attach_snapshot, attachment).get_status());
+  expect_lasting_denial([this] {
+    auto detachment = make_request<admin::v1::DetachSnapshotRequest>("source@exported");
+    detachment.set_host("host1");
+    require_success(run_command(&Manager::detach_snapshot, detachment).get_status());
+  });
+}
+
+TEST_F(ParentAccessTest, I23CapabilityOfADeletedCloneIsRefusedAfterAStorageNodeRestarts) {
+  attach_new_clone("clone", "base", "host1");
+  expect_lasting_denial([this] { delete_volume("clone"); });
 }
 
 TEST_F(ParentAccessTest, I23ReaderCapabilityThatNoManagerSignedIsUseless) {

@@ -2,7 +2,6 @@
 
 #include "manager/volumes/root_leases.h"
 #include "simulation/backend/root_lease/root_lease_fixture.h"
-#include "support/checkers/targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -53,8 +52,7 @@ TEST_F(RootLeaseTest, HolderThatCannotReachTheStorageNodesIsReplaced) {
     cluster->get_fabric().set_partitioned(find_holder("source").name, node->name, true);
   }
   const auto image = run_command(&Manager::create_image, make_image_request("second", "source"));
-  expect_at_most("failed_command_count", image.is_ok() ? 0 : 1, 0,
-                 ExpectedFailure{.regression_limit = 1});
+  EXPECT_EQ(image.get_status().get_message(), "ok");
 }
 
 TEST_F(RootLeaseTest, AttachDoesNotWaitForAPausedHolderAndFencesIt) {

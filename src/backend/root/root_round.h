@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "backend/root/replica_calls.h"
+#include "base/synchronization.h"
+#include "base/task_set.h"
+
+namespace twinblk::stripe {
+
+// The interval at which a client that waits for a root group refreshes its directory.
+inline constexpr Duration kRootRefreshInterval = std::chrono::milliseconds(250);
+
+using RootResponses = std::vector<proto::RootSlotResponse>;
+
+inline RootVersion get_response_version(const proto::RootSlotResponse& response) {
+  return {Epoch{response.slot().root_epoch()}, response.slot().root_commit_number()};
+}
+
+// One request to every in-sync and joining member of one version of a group, repeated until that
+// member answers. The group has such a member. Of the request's address, only is_partial is kept.
+class RootRound {
+ public:
+  RootRound(ReplicaCaller caller, const proto::StripeGroup& group,
+            const proto::ReadRootRequest& request);
+  RootRound(ReplicaCaller caller, const proto::StripeGroup& group,
+            const proto::UpdateRootRequest& request);
+  RootRound(const RootRound&) = delete;
+  RootRound& operator=(const RootRound&) = delete;
+
+  // The responses of all members, or none if the group has a newer version first.
+  Future<Result<RootResponses>>& get_result() { return result_; }
+  // Those that have arrived.
+  const RootResponses& get_responses() const { return responses_; }
+  Future<> wait_for_response() { return response_arrived_.wait(); }
+  // True if authoritative members in enough racks for a commit have answered.
+  bool has_commit_quorum() const;
+
+ private:
+  template <typename Request>
+  void start_calls(Request request);
+  template <typename Request>
+  Future<> repeat_call(Request request);
+  Future<> watch_version();
+  Future<> report_delay();
+
+  ReplicaCaller caller_;
+  const proto::StripeGroup group_;
+  std::map<DriveId, ErrorCode> last_errors_;  // Of the members that have not answered.
+  std::vector<DriveId> authoritative_ids_;    // Of those that have.
+  DriveId witness_id_{};                      // The member that is most likely to answer a ping.
+  Duration response_latency_{};               // Of the latest response.
+  RootResponses responses_;
+  Condition response_arrived_;
+  Promise<Result<RootResponses>> promise_;
+  Future<Result<RootResponses>> result_ = promise_.get_future();
+  TaskSet tasks_;
+};
+
+}  // namespace twinblk::stripe

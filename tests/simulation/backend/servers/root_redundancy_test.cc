@@ -1,0 +1,152 @@
+// What a commit and the health `ok` say about the replicas of a root and the units of a group.
+
+#include "base/probe.h"
+#include "metadata/placement/group_table.h"
+#include "server_fixture.h"
+
+namespace twinblk::stripe::testing {
+namespace {
+
+class RootRedundancyTest : public ServerFixture {
+ protected:
+  const proto::StripeGroup& get_root_group() {
+    return *get_table().find_group(record_.root_group_id);
+  }
+  // Returns the servers of the root's in-sync members, in the order of their racks.
+  std::vector<TestServer*> list_root_servers() {
+    std::vector<TestServer*> servers;
+    for (const proto::GroupMember& member : get_root_group().members()) {
+      if (member.state() == proto::GroupMember::IN_SYNC) {
+        servers.push_back(&cluster_->get_server_of_drive(DriveId{member.drive_id()}));
+      }
+    }
+    std::ranges::sort(servers, {}, [](const TestServer* server) { return server->record.rack(); });
+    return servers;
+  }
+  void stop_manager() { cluster_->get_managers().front().process = nullptr; }
+  void start_manager() { cluster_->start_manager(cluster_->get_managers().front()); }
+};
+
+TEST_F(RootRedundancyTest, CommitDuringADrainWaitsForASecondRack) {
+  start_cluster({.server_count = 7, .controller = {.replacement_delay = 10min}});
+  write_blocks({0, 1}, 7);
+  const std::vector<TestServer*> servers = list_root_servers();
+  cluster_->stop_server(*servers[1]);
+  get_simulator().run_for(3s);
+  servers[0]->record.set_is_draining(true);
+  ASSERT_TRUE(poll_until([&] { return list_root_servers().size() == 3; }, 20s));
+  cluster_->stop_server(*servers[2]);
+
+  // This commit needs no stripe, so only the root can delay it.
+  Future<Result<CommitState>> commit = holder_->get_volume().commit_changes({});
+  EXPECT_FALSE(completes_within(commit, 10s));
+  EXPECT_EQ(get_health(), RedundancyLevel::kCritical);
+  cluster_->start_server(*servers[1]);
+  EXPECT_TRUE(run_operation(std::move(commit)).is_ok());
+  cluster_->start_server(*servers[2]);
+  expect_recovery({7});
+}
+
+TEST_F(RootRedundancyTest, HealthyGroupHasTheRootOfAMemberThatMissedAJointRollback) {
+  start_three_servers();
+  Drives old_images = copy_drives();
+  write_blocks({0, 1}, 7);
+  holder_ = nullptr;
+  cluster_->stop_server(get_server(2));
+  old_images.erase(2);
+  exchange_drives(old_images);
+  get_simulator().run_for(3s);
+  cluster_->start_server(get_server(2));
+  ASSERT_TRUE(wait_until_healthy());
+
+  empty_drives({2});
+  EXPECT_THAT(read_on_new_host({0, 1}), ElementsAre(7));
+}
+
+TEST_F(RootRedundancyTest, OldImageReplacesItsUnitsOfAnotherIndex) {
+  start_cluster({.server_count = 7});
+  for (std::uint64_t block = 0; block < 4096; block += 256) {
+    write_blocks({block, 256}, 7);
+  }
+  get_simulator().run_for(5s);
+  const Drives old_image{{0, get_device(0).take_snapshot()}};
+  for (const std::size_t index : {0U, 3U, 6U}) {
+    get_server(index).record.set_is_draining(true);
+    ASSERT_TRUE(poll_until([&] { return count_groups(index) == 0; }, 60s));
+    get_server(index).record.set_is_draining(false);
+    ASSERT_TRUE(wait_until_healthy());
+  }
+  const std::uint64_t replaced_count = get_probe_counter("repair.unit_of_other_index_replaced");
+  exchange_drives(old_image);
+  expect_recovery(Stamps(4096, 7));
+  EXPECT_GT(get_probe_counter("repair.unit_of_other_index_replaced"), replaced_count);
+}
+
+TEST_F(RootRedundancyTest, CommitsContinueWithoutManagersAndOneKilledServer) {
+  start_three_servers();
+  stop_manager();
+  cluster_->stop_server(get_server(0));
+  write_blocks({0, 1}, 7, 5s);
+  write_blocks({1, 1}, 8, 500ms);
+  cluster_->start_server(get_server(0));
+  write_blocks({2, 1}, 9, 5s);
+  start_manager();
+  expect_recovery({7, 8, 9});
+}
+
+TEST_F(RootRedundancyTest, CommitWithoutManagersWaitsForASecondRack) {
+  start_three_servers();
+  stop_manager();
+  cluster_->stop_server(get_server(0));
+  cluster_->stop_server(get_server(1));
+  Future<Result<CommitState>> commit = holder_->get_volume().commit_changes({});
+  EXPECT_FALSE(completes_within(commit, 30s));
+  start_manager();
+  cluster_->start_server(get_server(0));
+  EXPECT_TRUE(run_operation(std::move(commit)).is_ok());
+}
+
+// The skipped member never restarts, so it stays in sync and caught up.
+TEST_F(RootRedundancyTest, SkippedMemberHasTheRootOnceTheHealthIsOk) {
+  start_three_servers();
+  stop_manager();
+  cluster_->get_fabric().set_partitioned("host0", "storage0", true);
+  write_blocks({0, 1}, 7, 10s);
+  holder_ = nullptr;
+  host_ = nullptr;
+  cluster_->get_fabric().reset_connections("host0");
+  start_manager();
+  ASSERT_TRUE(wait_until_healthy());
+
+  empty_drives({1, 2});
+  EXPECT_THAT(read_on_new_host({0, 1}), ElementsAre(7));
+}
+
+// Only the host and the drives of two racks have stayed connected, and they never meet a manager
+// before the group has replaced those drives.
+TEST_F(RootRedundancyTest, HolderWithoutTheAnchorDoesNotSupersedeAPartialCommit) {
+  start_cluster({.server_count = 6});
+  const std::vector<TestServer*> servers = list_root_servers();
+  stop_manager();
+  cluster_->get_fabric().set_partitioned("host0", servers[0]->record.name(), true);
+  write_blocks({0, 1}, 7, 10s);
+  holder_ = nullptr;
+  host_ = nullptr;
+  cluster_->get_fabric().reset_connections("host0");
+  cluster_->stop_server(*servers[1]);
+  cluster_->stop_server(*servers[2]);
+  start_manager();
+  get_simulator().run_for(30s);
+
+  const RootRequirement anchored = std::exchange(record_.requirement, {.has_latest_anchor = false});
+  host_ = cluster_->create_client("host1");
+  EXPECT_THAT(std::string(take_new_lease().get_message()), HasSubstr("lost two drives at once"));
+  cluster_->start_server(*servers[1]);
+  EXPECT_TRUE(poll_until([&] { return take_new_lease().is_ok(); }, 20s));
+  EXPECT_TRUE(holder_->get_volume().get_commit_state().version.satisfies_anchor(anchored.anchor));
+  cluster_->start_server(*servers[2]);
+  expect_recovery({7});
+}
+
+}  // namespace
+}  // namespace twinblk::stripe::testing
