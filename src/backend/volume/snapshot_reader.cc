@@ -29,6 +29,9 @@ struct Attempts {
     ++failure_count;
     missing_unit_delay = std::min<Duration>(std::max<Duration>(2 * missing_unit_delay, 25ms), 1min);
     stall_backoff.take_delay();
+    if (!error.is_ok()) {
+      pin_backoff.take_delay();
+    }
     return is_final;
   }
 
@@ -38,6 +41,8 @@ struct Attempts {
   // Both delays double, so that an attempt that is only slow completes.
   Duration missing_unit_delay{};
   Backoff stall_backoff{2s, 10min};
+  // A pin lasts this long without progress. It does not grow while reads hang.
+  Backoff pin_backoff{2s, 10min};
 };
 
 // The map of one root. Operations in progress keep it after a reload.
@@ -142,7 +147,7 @@ class OpenSnapshotReader final : public SnapshotReader {
     }
     Future<> extension;
     if (map.pin && extends_pin) {
-      extension = map.pin->extend_during_reads(store, attempts.stall_backoff.get_delay());
+      extension = map.pin->extend_during_reads(store, attempts.pin_backoff.get_delay());
     }
     Future<> outdated = wait_until_outdated(store, get_root_version(map.context.root), attempts);
     co_await wait_for_any(attempt, outdated);
@@ -214,7 +219,7 @@ class OpenSnapshotReader final : public SnapshotReader {
       std::unique_ptr<RootPin> pin;
       if (start_time < pinning_end_time_) {
         pin = std::make_unique<RootPin>(loop_, root_register_);
-        pin->extend_by(attempts.stall_backoff.get_delay());
+        pin->extend_by(attempts.pin_backoff.get_delay());
         current_root.reset();
       }
       query.pin_id = pin ? pin->get_id() : 0;

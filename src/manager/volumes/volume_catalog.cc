@@ -358,7 +358,8 @@ Future<Result<admin::v1::Volume>> try_create_volume(Operation& operation,
       CO_RETURN_IF_ERROR(master_key_id);
       record.set_master_key_id(*master_key_id);
     }
-    CO_RETURN_IF_ERROR(assign_root_group(operation, record));
+    const Status status = co_await assign_responsive_root_group(operation, record);
+    CO_RETURN_IF_ERROR(status);
     volume = co_await insert_volume(operation, requested, *conditions);
   }
   CO_RETURN_IF_ERROR(volume);
