@@ -69,7 +69,7 @@ class RootRegister {
   virtual Future<Result<proto::Root>> acquire_root(Epoch epoch, RootRequirement requirement) = 0;
 
   // Sets the epoch, the writer id and the next commit number of `root`, and returns it once it is
-  // synced on every in-sync and joining replica or, while no manager can evict a silent one, on
+  // synced on every in-sync and joining replica or, while no manager evicts a silent one, on
   // in-sync replicas in two racks. It waits while they all lack the previous root.
   // One call is outstanding at a time. It fails only with kFenced. After a failed or abandoned
   // call, the caller commits and deletes nothing more.

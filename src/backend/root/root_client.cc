@@ -23,6 +23,10 @@ constexpr Duration kRollbackWarningInterval = 30s;
 // commit waits only for the second delay, until the member has answered one.
 constexpr Duration kFirstSkipDelay = 750ms;
 constexpr Duration kRepeatedSkipDelay = 20ms;
+// A manager that answers may still evict nobody, as when many links are broken. A commit then waits
+// this long, and again after kSkipDuration, so that the manager keeps getting reports.
+constexpr Duration kMaxEvictionWait = 5s;
+constexpr Duration kSkipDuration = 15s;
 
 // Every authoritative replica has each completed commit that skipped no member, so the lowest of
 // their roots is new enough unless a replica has stored a later partial commit.
@@ -410,12 +414,13 @@ class ReplicatedRootRegister final : public RootRegister {
     co_return Responses();
   }
 
-  // Like call_version(). But while no manager answers, and so none may evict a silent member, the
+  // Like call_version(). But while no manager evicts a silent member, the
   // responses of authoritative members in two racks suffice for the holder of the root.
   template <typename Request>
   Future<Result<Responses>> call_version_or_quorum(const proto::StripeGroup& group,
                                                    Request request) {
-    is_skipping_ &= !caller_.groups.is_manager_available();
+    const TimePoint start_time = caller_.loop.get_time();
+    is_skipping_ &= !caller_.groups.is_manager_available() || start_time < skip_end_time_;
     Future<Result<Responses>> complete;
     if (!is_skipping_) {
       complete = call_version(group, request);
@@ -425,7 +430,9 @@ class ReplicatedRootRegister final : public RootRegister {
         if (complete.is_ready()) {
           co_return complete.take_value();
         }
-        is_skipping_ = is_acquired_ && !caller_.groups.is_manager_available();
+        const bool is_overdue = caller_.loop.get_time() >= start_time + kMaxEvictionWait;
+        skip_end_time_ = is_overdue ? caller_.loop.get_time() + kSkipDuration : start_time;
+        is_skipping_ = is_acquired_ && (is_overdue || !caller_.groups.is_manager_available());
       }
     }
     request.mutable_replica()->set_is_partial(true);
@@ -481,7 +488,8 @@ class ReplicatedRootRegister final : public RootRegister {
   bool is_acquired_ = false;
   bool is_skipping_ = false;        // The latest commit has completed without some member.
   bool has_silent_member_ = false;  // The latest read_snapshot_root() has, too.
-  RootVersion unpinned_version_;    // No reader pins an earlier root.
+  TimePoint skip_end_time_;
+  RootVersion unpinned_version_;  // No reader pins an earlier root.
 };
 
 }  // namespace

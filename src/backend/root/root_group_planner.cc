@@ -68,14 +68,12 @@ void store_members(const Members& members, proto::StripeGroup& group) {
 }
 
 // Each completed commit is on two members. So while only one has left unmerged, the other is
-// active, and its roots are on every member that has merged it. A destroyed drive has nothing to
+// active, and the commit is on two again once two have merged it. A destroyed drive has nothing to
 // merge.
 void clear_unmerged_members(Members& members) {
-  const bool are_merged =
-      std::ranges::any_of(members, &Member::is_authoritative) &&
-      std::ranges::all_of(members, [](const Member& member) {
-        return !member.is_active() || !member.is_running() || member.has_all_roots();
-      });
+  const bool are_merged = count_racks(members, [](const Member& member) {
+                            return member.is_active() && member.has_all_roots();
+                          }) >= kMinInSyncRootReplicaCount;
   const bool are_destroyed = std::ranges::all_of(members, [](const Member& member) {
     return !member.is_unmerged || member.observation.is_replaced;
   });
@@ -209,11 +207,6 @@ std::optional<proto::StripeGroup> plan_root_group(const proto::StripeGroup& grou
     return std::nullopt;
   }
   clear_unmerged_members(members);
-  // That alone is worth a version only if it ends a refusal.
-  proto::StripeGroup unchanged = group;
-  if (!may_lack_commits(group)) {
-    store_members(members, unchanged);
-  }
   // Under a new version, the members that a partial commit has skipped merge the others.
   const bool needs_merge = std::ranges::any_of(members, [&group](const Member& member) {
     return member.is_active() && member.observation.has_partial_commit &&
@@ -226,7 +219,7 @@ std::optional<proto::StripeGroup> plan_root_group(const proto::StripeGroup& grou
   add_replacement(members, environment);
   proto::StripeGroup next = group;
   store_members(members, next);
-  if (!needs_merge && next.SerializeAsString() == unchanged.SerializeAsString()) {
+  if (!needs_merge && next.SerializeAsString() == group.SerializeAsString()) {
     return std::nullopt;
   }
   next.set_version(group.version() + 1);

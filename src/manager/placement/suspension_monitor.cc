@@ -16,6 +16,7 @@ constexpr int kSuspensionResetFactor = 30;  // In multiples of eviction_delay.
 // A drive stays provisional for at least this many times replacement_delay.
 constexpr int kProvisionalFactor = 4;
 constexpr Duration kMaxReportGap = std::chrono::milliseconds(1500);
+constexpr int kLastingReportFactor = 2;  // In multiples of eviction_delay.
 constexpr Duration kFaultReportLifetime = std::chrono::minutes(5);
 constexpr std::size_t kSlowNodeDivisor = 16;
 // A latency is high if it exceeds this, and this many times the median.
@@ -104,6 +105,28 @@ void SuspensionMonitor::update_fault_reporter(DriveView& drive, History& history
   }
 }
 
+// Hosts that each lack a link to one rack have no common cause. A host stops reporting once the
+// drive is evicted, so the racks take turns, and no root group waits for two suspended members.
+std::optional<std::uint32_t> SuspensionMonitor::find_longest_reported_rack(const FleetView& view,
+                                                                           TimePoint now) {
+  std::map<std::string_view, std::set<std::uint32_t>> racks_by_reporter;
+  std::multimap<TimePoint, std::string_view> reporters_by_time;
+  for (const DriveView& drive : view.get_drives()) {
+    if (const std::optional<ReportSeries>& reports = histories_[drive.get_id()].reports;
+        reports && now - reports->last_time <= kMaxReportGap) {
+      racks_by_reporter[reports->first_reporter].insert(drive.rack_index);
+      reporters_by_time.emplace(reports->first_time, reports->first_reporter);
+    }
+  }
+  for (const auto& [first_time, reporter] : reporters_by_time) {
+    if (const std::set<std::uint32_t>& racks = racks_by_reporter[reporter];
+        racks.size() == 1 && now - first_time >= kLastingReportFactor * options_.eviction_delay) {
+      return *racks.begin();
+    }
+  }
+  return std::nullopt;
+}
+
 void SuspensionMonitor::update_drives(FleetView& view, TimePoint poll_time, TimePoint now) {
   std::erase_if(histories_,
                 [&](const auto& entry) { return !view.contains_drive(to_integer(entry.first)); });
@@ -115,6 +138,8 @@ void SuspensionMonitor::update_drives(FleetView& view, TimePoint poll_time, Time
     const std::optional<ReportSeries>& reports = histories_[drive.get_id()].reports;
     return reports && now - reports->last_time <= kMaxReportGap;
   });
+  const std::optional<std::uint32_t> reported_rack =
+      are_reports_rare ? std::nullopt : find_longest_reported_rack(view, now);
   const bool is_high_latency_rare = are_drives_outliers(view, [&](const DriveView& drive) {
     return histories_[drive.get_id()].high_latency_time && !drive.record.is_suspended();
   });
@@ -128,7 +153,8 @@ void SuspensionMonitor::update_drives(FleetView& view, TimePoint poll_time, Time
     History& history = histories_[drive.get_id()];
     // After a failed poll or a high latency, this manager is the second observer.
     const bool is_reported = std::exchange(history.is_reported_slow, false);
-    const bool is_report_confirmed = is_reported && are_reports_rare &&
+    const bool is_report_confirmed = is_reported &&
+                                     (are_reports_rare || drive.rack_index == reported_rack) &&
                                      (history.reports->is_confirmed || drive.report == nullptr);
     const bool is_latency_confirmed =
         history.high_latency_time && is_high_latency_rare &&

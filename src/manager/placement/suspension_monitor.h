@@ -71,6 +71,8 @@ class SuspensionMonitor {
 
   void record_poll(DriveView& drive, History& history, TimePoint poll_time, TimePoint now) const;
   static void update_fault_reporter(DriveView& drive, History& history, TimePoint now);
+  // Returns the rack whose drives the hosts' reports suspend next, although they name several.
+  std::optional<std::uint32_t> find_longest_reported_rack(const FleetView& view, TimePoint now);
   void record_latencies(const FleetView& view, TimePoint now);
   bool is_down(const DriveView& drive, const History& history, TimePoint now) const;
   void update_suspension(DriveView& drive, const History& history, bool is_slow,

@@ -75,6 +75,26 @@ TEST_F(SuspensionMonitorTest, WidespreadSlownessSuspendsNoDrive) {
   EXPECT_EQ(count_suspensions_after_poll(), 0);
 }
 
+TEST_F(SuspensionMonitorTest, LastingReportsOfHostsThatEachLackOneLinkSuspendOneRackAtATime) {
+  int suspended_count = 0;
+  for (int poll = 0; poll < 12; ++poll) {
+    for (std::size_t index = 0; index < 4; ++index) {
+      report_drive(fmt::format("host{}", index), index);
+    }
+    suspended_count = std::max(suspended_count, count_suspensions_after_poll());
+  }
+  EXPECT_EQ(suspended_count, 1);
+}
+
+TEST_F(SuspensionMonitorTest, LastingReportsOfOneHostAboutManyRacksSuspendNothing) {
+  for (int poll = 0; poll < 20; ++poll) {
+    for (std::size_t index = 0; index < 4; ++index) {
+      report_drive("host0", index);
+    }
+    EXPECT_EQ(count_suspensions_after_poll(), 0);
+  }
+}
+
 TEST_F(SuspensionMonitorTest, IsolatedReportsOfOneHostSuspendNothing) {
   for (int count = 0; count < 10; ++count) {
     report_drive("host0");

@@ -14,9 +14,11 @@
 namespace twinblk {
 namespace {
 
-// A probe without an answer continues, and one of another group starts after this.
-constexpr Duration kProbeDelay = std::chrono::milliseconds(250);
-constexpr std::size_t kMaxProbeCount = 16;
+// One group is probed first, and several if it is late. If none answers, the cause is probably not
+// in the choice.
+constexpr Duration kFirstProbeTimeout = std::chrono::milliseconds(100);
+constexpr Duration kProbeTimeout = std::chrono::milliseconds(500);
+constexpr int kMaxProbeCount = 32;
 
 // Any answer will do, so the volume id need not exist.
 Future<> probe_root_group(ManagerContext& context, stripe::GroupId group_id,
@@ -55,22 +57,21 @@ Future<Status> assign_responsive_root_group(Operation& operation, proto::VolumeR
   Promise<stripe::GroupId> promise;
   Future<stripe::GroupId> answer = promise.get_future();
   std::map<std::uint64_t, Future<>> probes;  // By group id.
-  while (!answer.is_ready()) {
+  for (int count = 1; count <= kMaxProbeCount && !answer.is_ready(); ++count) {
     CO_RETURN_IF_ERROR(assign_root_group(operation, record));
-    const std::uint64_t group_id = record.root_group_id();
-    if (!probes.contains(group_id)) {
-      if (probes.size() == kMaxProbeCount) {
-        probes.erase(probes.begin());
-      }
-      probes[group_id] = probe_root_group(operation.context, stripe::GroupId{group_id}, promise);
+    if (const auto [probe, is_new] = probes.try_emplace(record.root_group_id()); is_new) {
+      probe->second = probe_root_group(operation.context, stripe::GroupId{probe->first}, promise);
     }
-    operation.pending_step =
-        fmt::format("the storage nodes of root group {:x} do not answer", group_id);
-    Future<> timer = operation.context.loop.sleep_for(kProbeDelay);
-    co_await wait_for_any(answer, timer);
+    if (count == 1 || count == kMaxProbeCount) {
+      Future<> timer =
+          operation.context.loop.sleep_for(count == 1 ? kFirstProbeTimeout : kProbeTimeout);
+      co_await wait_for_any(answer, timer);
+    }
+  }
+  if (!answer.is_ready()) {
+    co_return assign_root_group(operation, record);
   }
   record.set_root_group_id(to_integer(answer.get_value()));
-  operation.pending_step = "etcd has not answered";
   co_return Status();
 }
 

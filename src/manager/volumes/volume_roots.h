@@ -37,8 +37,8 @@ class VolumeRoots {
 
 // Sets root_group_id in the record of a new volume, if the cluster has the stripe backend.
 Status assign_root_group(Operation& operation, proto::VolumeRecord& record);
-// The same with a group that has just answered. The managers notice a silent drive only after a
-// second, and a stored record keeps its group.
+// The same with a group that has just answered, if any does. The managers notice a silent drive
+// only after a second, and a stored record keeps its group.
 Future<Status> assign_responsive_root_group(Operation& operation, proto::VolumeRecord& record);
 
 // Creates the root of a stored volume whose record has no anchor yet, and stores the anchor. From

@@ -15,10 +15,11 @@ namespace {
 
 using Index = std::uint8_t;
 
-constexpr Index kReplicaCount = 3;
-constexpr Index kAllReplicas = (1 << kReplicaCount) - 1;
+constexpr Index kMaxReplicaCount = 4;
+constexpr Index kInitialMembers = 0b111;
+constexpr Index kTombstoneEpoch = 0xFE;  // Its writer has the same id.
 constexpr Index kMaxHolderCount = 3;
-constexpr Index kMaxVersionCount = 10;
+constexpr Index kMaxVersionCount = 12;
 constexpr Index kNoWriter = 0xFF;
 // A holder's steps. Each from kWriteBack on writes one root.
 constexpr Index kFence = 0;
@@ -53,11 +54,15 @@ struct Replica {
   Index merged_mask = 0;
   bool is_caught_up = true;
   bool has_old_disk = false;
+  bool has_partial_commit = false;  // Under `version`.
 };
 
 struct Group {
   Index in_sync_mask = 0;
   Index joining_mask = 0;
+  Index unmerged_mask = 0;  // Of former members.
+
+  Index get_active_mask() const { return in_sync_mask | joining_mask; }
 };
 
 struct Holder {
@@ -65,8 +70,16 @@ struct Holder {
   Index step = kFence;
   Index version = 0;
   Index acknowledged_mask = 0;
-  bool has_authoritative_acknowledgement = false;
+  Index authoritative_mask = 0;  // Without partial commits, only whether there is one.
   Index adopted_root = kInitialRoot;
+  Index last_allowed_step =
+      kStepCount;  // The one in progress when the tombstone's fence completed.
+};
+
+struct TombstoneFence {
+  Index version = 0;
+  Index acknowledged_mask = 0;
+  bool is_complete = false;
 };
 
 // A catch-up's response on its way.
@@ -79,10 +92,11 @@ struct Transfer {
 };
 
 struct State {
-  std::array<Replica, kReplicaCount> replicas;
+  std::array<Replica, kMaxReplicaCount> replicas;
   std::array<Holder, kMaxHolderCount> holders;
   std::array<Group, kMaxVersionCount> groups;
   Transfer transfer;
+  TombstoneFence tombstone;
   Index version = 0;
   Index anchor = kInitialRoot;
   Index fault_count = 0;
@@ -107,11 +121,13 @@ struct Node {
 class Search {
  public:
   explicit Search(const Bounds& bounds)
-      : bounds_(bounds), holder_count_(static_cast<Index>(bounds.epochs.size())) {}
+      : bounds_(bounds),
+        holder_count_(static_cast<Index>(bounds.epochs.size())),
+        replica_count_(static_cast<Index>(bounds.racks.size())) {}
 
   SearchResult run_search() {
     State initial;
-    initial.groups[0].in_sync_mask = kAllReplicas;
+    initial.groups[0].in_sync_mask = kInitialMembers;
     initial.holders[0] = {.has_started = true, .step = kFirstCommit};
     add_state(initial, {});
     for (; node_index_ < nodes_.size() && result_.violation.empty(); ++node_index_) {
@@ -119,11 +135,13 @@ class Search {
       for (Index holder = 0; holder < holder_count_; ++holder) {
         expand_holder(state, holder);
       }
-      for (Index replica = 0; replica < kReplicaCount; ++replica) {
+      for (Index replica = 0; replica < replica_count_; ++replica) {
         expand_membership(state, replica);
         expand_catch_up(state, replica);
       }
       expand_faults(state);
+      expand_tombstone(state);
+      forget_unmerged_replica(state);
       finish_transfer(state);
       if (is_finished(state, holder_count_ - 1)) {
         ++result_.finished_state_count;
@@ -139,6 +157,52 @@ class Search {
   bool is_finished(const State& state, int holder) const {
     return state.holders[static_cast<Index>(holder)].step ==
            kFirstCommit + (holder == 0 ? bounds_.first_holder_commit_count : 1);
+  }
+
+  int count_racks(Index replica_mask) const {
+    unsigned rack_mask = 0;
+    for (Index index = 0; index < replica_count_; ++index) {
+      rack_mask |= has_bit(replica_mask, index) ? 1U << bounds_.racks[index] : 0;
+    }
+    return std::popcount(rack_mask);
+  }
+  bool can_commit(Index replica_mask) const {
+    return (has_rule(Rule::kCountRacks)
+                ? count_racks(replica_mask)
+                : std::popcount(replica_mask)) >= (has_rule(Rule::kKeepTwoReplicasInSync) ? 2 : 1);
+  }
+
+  // The active replicas that report to have every root of the others.
+  Index find_merged_replicas(const State& state) const {
+    const Index active_mask = state.groups[state.version].get_active_mask();
+    Index merged_mask = 0;
+    for (Index index = 0; index < replica_count_; ++index) {
+      const Replica& replica = state.replicas[index];
+      const bool has_merged = (active_mask & ~replica.merged_mask) == 1 << index;
+      if (replica.version == state.version && replica.is_caught_up &&
+          (has_merged || !has_rule(Rule::kHealthNeedsMerges)) &&
+          (!replica.has_partial_commit || !has_rule(Rule::kHealthNeedsFullCommits))) {
+        set_bit(merged_mask, index);
+      }
+    }
+    return merged_mask & active_mask;
+  }
+
+  bool has_stale_healthy_replica(const State& state) const {
+    const Index healthy_mask =
+        find_merged_replicas(state) & state.groups[state.version].in_sync_mask;
+    for (Index index = 0; count_racks(healthy_mask) == 3 && index < replica_count_; ++index) {
+      const Index root = state.replicas[index].slot.root;
+      for (Index other = 0; other < replica_count_; ++other) {
+        if (has_bit(healthy_mask, index) && has_bit(healthy_mask, other) &&
+            has_bit(state.completed_roots, root) &&
+            get_root_version(state, state.replicas[other].slot.root) <
+                get_root_version(state, root)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   static Index get_parent(const State& state, Index root) {
@@ -207,6 +271,9 @@ class Search {
       }
       newest_root = root;
     }
+    if (bounds_.has_merges && has_stale_healthy_replica(state)) {
+      return "a healthy group has a stale replica";
+    }
     if (!contains_commit(state, newest_root, state.anchor)) {
       return "an anchored commit is lost";
     }
@@ -221,6 +288,7 @@ class Search {
     if (replica.version < version) {
       replica.version = version;
       replica.merged_mask = 0;
+      replica.has_partial_commit = false;
       replica.is_caught_up &= has_bit(state.groups[version].in_sync_mask, index);
       if (state.transfer.target == index) {
         state.transfer = {};
@@ -246,7 +314,7 @@ class Search {
     holder.version = state.version;
     if (has_rule(Rule::kCountAcknowledgementsInOneVersion)) {
       holder.acknowledged_mask = 0;
-      holder.has_authoritative_acknowledgement = false;
+      holder.authoritative_mask = 0;
       holder.adopted_root = holder.step == kFence ? kInitialRoot : holder.adopted_root;
     }
   }
@@ -272,7 +340,7 @@ class Search {
     for (Index step = has_delays ? first_step : holder.step; step < end_step; ++step) {
       for (Index version = has_delays ? 0 : state.version;
            version <= std::min(holder.version, state.version); ++version) {
-        for (Index replica = 0; replica < kReplicaCount; ++replica) {
+        for (Index replica = 0; replica < replica_count_; ++replica) {
           if (has_bit(get_recipients(state, step, version), replica)) {
             deliver_request(state, make_root(index, step), version, replica);
           }
@@ -292,6 +360,11 @@ class Search {
            get_root_version(state, slot.root) >= get_root_version(state, get_parent(state, root)) ||
            (holder.version == version && holder.acknowledged_mask != 0) ||
            holder.step > get_step(root);
+  }
+
+  // Only the first holder's commits are, which keeps the search small.
+  bool is_partial_commit(Index root) const {
+    return bounds_.has_partial_commits && get_writer(root) == 0;
   }
 
   void deliver_request(State state, Index root, Index version, Index replica) {
@@ -314,10 +387,13 @@ class Search {
       slot.root =
           has_rule(Rule::kRefuseLowerRoots) ? choose_higher_root(state, slot.root, root) : root;
     }
+    state.replicas[replica].has_partial_commit |= is_partial_commit(root);
     Holder& holder = state.holders[writer];
     if (holder.step == get_step(root) && holder.version == version) {
       set_bit(holder.acknowledged_mask, replica);
-      holder.has_authoritative_acknowledgement |= is_authoritative(state, replica);
+      if (is_authoritative(state, replica)) {
+        set_bit(holder.authoritative_mask, is_partial_commit(root) ? replica : 0);
+      }
       if (is_fence) {
         holder.adopted_root = choose_higher_root(state, holder.adopted_root, slot.root);
       }
@@ -334,11 +410,21 @@ class Search {
         holder.step == kFence && !has_rule(Rule::kFenceEveryInSyncReplica)
             ? std::popcount(holder.acknowledged_mask) >= 2
             : (get_recipients(state, holder.step, holder.version) & ~holder.acknowledged_mask) == 0;
-    if (!has_quorum || !holder.has_authoritative_acknowledgement) {
+    const bool has_two_racks =
+        is_partial_commit(make_root(index, holder.step)) && can_commit(holder.authoritative_mask);
+    if (!has_two_racks && (!has_quorum || holder.authoritative_mask == 0)) {
       return;
     }
     const Action action{"holder {} completes step {}", index, holder.step};
-    if (holder.step == kFence && has_rule(Rule::kCheckAnchor)) {
+    if (holder.step > holder.last_allowed_step) {
+      report_violation("a holder uses a deleted volume", action);
+    }
+    if (holder.step == kFence && bounds_.has_root_lease && index + 1 == holder_count_) {
+      if (std::popcount(state.groups[holder.version].unmerged_mask) >= 2 &&
+          has_rule(Rule::kRefuseAfterTwoDepartures)) {
+        return;
+      }
+    } else if (holder.step == kFence && has_rule(Rule::kCheckAnchor)) {
       const auto [epoch, commit_number] = get_root_version(state, holder.adopted_root);
       const auto [anchor_epoch, anchor_commit_number] = get_root_version(state, state.anchor);
       if (get_writer(state.anchor) < index &&
@@ -360,7 +446,7 @@ class Search {
     }
     ++holder.step;
     holder.acknowledged_mask = 0;
-    holder.has_authoritative_acknowledgement = false;
+    holder.authoritative_mask = 0;
     holder.version = is_finished(state, index) ? kMaxVersionCount : holder.version;
     add_state(state, action);
   }
@@ -394,6 +480,44 @@ class Search {
     add_state(next, {"the sweep uses the checkpoint of holder {}", index});
   }
 
+  // The tombstone follows its fence, and any copy of it lets the sweep delete every stripe.
+  void expand_tombstone(const State& state) {
+    if (!bounds_.has_tombstone || state.tombstone.is_complete) {
+      return;
+    }
+    const Index recipients = get_recipients(state, kFence, state.version);
+    for (Index index = 0; index < replica_count_; ++index) {
+      State next = state;
+      if (!has_bit(recipients, index) || !learn_version(next, index, state.version)) {
+        continue;
+      }
+      TombstoneFence& fence = next.tombstone;
+      if (std::exchange(fence.version, state.version) != state.version &&
+          has_rule(Rule::kCountAcknowledgementsInOneVersion)) {
+        fence.acknowledged_mask = 0;
+      }
+      set_bit(fence.acknowledged_mask, index);
+      Slot& slot = next.replicas[index].slot;
+      slot = {kTombstoneEpoch, kTombstoneEpoch, slot.root};
+      if ((recipients & ~fence.acknowledged_mask) == 0) {
+        fence = {.is_complete = true};
+        for (Holder& holder : next.holders) {
+          holder.last_allowed_step = holder.step;
+        }
+      }
+      add_state(next, {"the tombstone fences replica {}", index});
+    }
+  }
+
+  void forget_unmerged_replica(State state) {
+    const Index merged_mask = find_merged_replicas(state);
+    if (std::popcount(state.groups[state.version].unmerged_mask) == 1 &&
+        count_racks(merged_mask) >= (has_rule(Rule::kForgetAfterTwoMerges) ? 2 : 1)) {
+      add_version(state).unmerged_mask = 0;
+      add_state(state, {"the former member counts as merged"});
+    }
+  }
+
   Group& add_version(State& state) const {
     state.groups.at(state.version + 1U) = state.groups[state.version];
     ++state.version;
@@ -408,13 +532,15 @@ class Search {
   void expand_membership(const State& state, Index index) {
     const Group& group = state.groups[state.version];
     const Replica& replica = state.replicas[index];
-    const auto others = static_cast<Index>(kAllReplicas & ~(1 << index));
+    const auto others = static_cast<Index>(~(1 << index));
     const bool is_joining = has_bit(group.joining_mask, index);
     if (!is_joining && !has_bit(group.in_sync_mask, index)) {
       State next = state;
-      set_bit(add_version(next).joining_mask, index);
+      Group& joined = add_version(next);
+      set_bit(joined.joining_mask, index);
+      joined.unmerged_mask &= others;
       add_state(next, {"replica {} starts to join", index});
-      for (Index target = 0; target < kReplicaCount; ++target) {
+      for (Index target = 0; target < replica_count_; ++target) {
         next = state;
         merge_slot(next, next.replicas[target].slot, replica.slot);
         add_state(next, {"replica {} hands its root to replica {}", index, target});
@@ -436,11 +562,11 @@ class Search {
     }
     const Fault fault = bounds_.faults[state.fault_count++];
     if (fault.replica_mask != 0) {
-      state.faulted_replica_count = kReplicaCount;
+      state.faulted_replica_count = replica_count_;
       inject_fault(state, fault);
       return;
     }
-    for (Index index = 0; index <= state.faulted_replica_count && index < kReplicaCount; ++index) {
+    for (Index index = 0; index <= state.faulted_replica_count && index < replica_count_; ++index) {
       State next = state;
       next.faulted_replica_count = std::max<Index>(next.faulted_replica_count, index + 1);
       inject_fault(next, {fault.kind, static_cast<Index>(1 << index)});
@@ -449,22 +575,24 @@ class Search {
 
   bool is_fault_allowed(const State& state) const {
     Index old_mask = 0;
-    for (Index index = 0; index < kReplicaCount; ++index) {
+    for (Index index = 0; index < replica_count_; ++index) {
       if (state.replicas[index].has_old_disk) {
         set_bit(old_mask, index);
       }
     }
-    return bounds_.allows_loss_of_all_replicas || std::popcount(old_mask) <= 1 ||
+    return bounds_.allows_loss_of_all_replicas || count_racks(old_mask) <= 1 ||
            (state.groups[state.version].in_sync_mask & ~old_mask) != 0;
   }
 
   void inject_fault(State state, Fault fault) {
     if (fault.kind == FaultKind::kEviction) {
       Group& group = add_version(state);
+      if (bounds_.has_root_lease) {
+        group.unmerged_mask |= static_cast<Index>(group.get_active_mask() & fault.replica_mask);
+      }
       group.in_sync_mask &= static_cast<Index>(~fault.replica_mask);
       group.joining_mask &= static_cast<Index>(~fault.replica_mask);
-      if (std::popcount(group.in_sync_mask) >= (has_rule(Rule::kKeepTwoReplicasInSync) ? 2 : 1) &&
-          is_fault_allowed(state)) {
+      if (can_commit(group.in_sync_mask) && is_fault_allowed(state)) {
         add_state(state, {"replicas {:03b} are evicted", fault.replica_mask});
       }
       return;
@@ -473,10 +601,10 @@ class Search {
       std::ignore = add_version(state);
     }
     const bool has_old_disk = fault.kind == FaultKind::kOldDisk;
-    if (has_old_disk && fault.replica_mask == kAllReplicas) {
+    if (has_old_disk && fault.replica_mask == kInitialMembers) {
       state.erased_roots = state.completed_roots & static_cast<std::uint16_t>(~(1 << kInitialRoot));
     }
-    for (Index index = 0; index < kReplicaCount; ++index) {
+    for (Index index = 0; index < replica_count_; ++index) {
       if (Replica& replica = state.replicas[index]; has_bit(fault.replica_mask, index)) {
         replica = {.slot = has_old_disk ? Slot() : replica.slot,
                    .version = state.version,
@@ -510,16 +638,17 @@ class Search {
       State next = state;
       const Group& group = state.groups[version];
       std::ignore = learn_version(next, index, version);
-      if (next.replicas[index].is_caught_up ||
-          !has_bit(group.in_sync_mask | group.joining_mask, index)) {
+      const bool is_caught_up = next.replicas[index].is_caught_up;
+      if ((is_caught_up && !bounds_.has_merges) || !has_bit(group.get_active_mask(), index)) {
         continue;
       }
-      if (group.in_sync_mask == 1 << index) {
+      if (!is_caught_up && group.in_sync_mask == 1 << index) {
         next.replicas[index].is_caught_up = true;
         add_state(next, {"replica {} has no source", index});
       }
-      for (Index source = 0; source < kReplicaCount; ++source) {
-        if (source != index && has_bit(group.in_sync_mask, source)) {
+      for (Index source = 0; source < replica_count_; ++source) {
+        if (source != index &&
+            has_bit(is_caught_up ? group.get_active_mask() : group.in_sync_mask, source)) {
           start_transfer(next, source, index);
         }
       }
@@ -549,15 +678,18 @@ class Search {
     set_bit(replica.merged_mask, transfer.source);
     const int unmerged_mask =
         state.groups[replica.version].in_sync_mask & ~replica.merged_mask & ~(1 << transfer.target);
-    if (transfer.is_authoritative || unmerged_mask == 0 ||
-        !has_rule(Rule::kMergeEveryUnverifiedReplica)) {
-      replica = {.slot = replica.slot, .version = replica.version};
+    if (!replica.is_caught_up && (transfer.is_authoritative || unmerged_mask == 0 ||
+                                  !has_rule(Rule::kMergeEveryUnverifiedReplica))) {
+      replica = {.slot = replica.slot,
+                 .version = replica.version,
+                 .has_partial_commit = replica.has_partial_commit};
     }
     add_state(state, {"replica {} merges replica {}", transfer.target, transfer.source});
   }
 
   const Bounds& bounds_;
   Index holder_count_;
+  Index replica_count_;
   std::deque<Node> nodes_;
   std::uint32_t node_index_ = 0;
   absl::flat_hash_set<std::size_t> state_hashes_;

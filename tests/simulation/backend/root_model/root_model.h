@@ -1,7 +1,7 @@
 #pragma once
 
 // An explicit-state model of one volume's root: its fence, commits, anchor and deletions (B4, B5,
-// B7) on a group of three replicas. It shares no code with src/backend/root.
+// B7) on a group of three replicas and a spare one. It shares no code with src/backend/root.
 //
 // Every request that a holder has sent may arrive at any time and any number of times. Holder 0 has
 // the root at the start. The others start in order, at any time, and stand for lease holders and
@@ -28,6 +28,11 @@ enum class Rule : std::uint8_t {
   kMergeCancelsRivalFences,  // Instead of keeping the local one.
   kMergeEveryUnverifiedReplica,
   kKeepTwoReplicasInSync,
+  kCountRacks,                // Instead of replicas.
+  kHealthNeedsMerges,         // Of all active members, under the current version.
+  kHealthNeedsFullCommits,    // No member has stored a partial commit under that version.
+  kRefuseAfterTwoDepartures,  // A holder without the anchor waits for one of two unmerged members.
+  kForgetAfterTwoMerges,      // Instead of one, before a former member counts as merged.
   kRequirePredecessor,
   kCheckAnchor,
   kAnchorBeforeDeletion,
@@ -50,7 +55,13 @@ struct Bounds {
   std::vector<std::uint8_t> epochs{1, 2};      // Of two or three holders. Equal ones are reissued.
   std::uint8_t first_holder_commit_count = 1;  // At most two. The others commit once.
   std::vector<Fault> faults;                   // In this order, each at any time.
+  // Of each replica. A fourth one is no member at first, and may join at any time.
+  std::vector<std::uint8_t> racks{0, 1, 2};
   bool has_deletions = false;
+  bool has_merges = false;  // Caught-up members merge the others too, and the health is checked.
+  bool has_partial_commits = false;  // A commit may complete on two racks.
+  bool has_root_lease = false;       // The last holder does not know the anchor.
+  bool has_tombstone = false;        // A manager may fence the root for good at any time.
   // Otherwise only current requests arrive, and holders learn each group version at once.
   bool delays_requests = false;
   bool delays_catch_up = false;  // Otherwise reading a source and merging it are one step.

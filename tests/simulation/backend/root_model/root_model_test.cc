@@ -16,6 +16,8 @@ constexpr std::uint8_t kAny = 0;
 constexpr const char* kLostCommit = "a completed commit is lost";
 constexpr const char* kLostAnchor = "an anchored commit is lost";
 constexpr const char* kDeletedStripe = "a live stripe is deleted";
+constexpr const char* kStaleReplica = "a healthy group has a stale replica";
+constexpr const char* kUseAfterDeletion = "a holder uses a deleted volume";
 constexpr const char* kSharedEpoch = "two writers have used one epoch";
 
 struct Scenario {
@@ -27,6 +29,14 @@ struct Scenario {
 
 std::ostream& operator<<(std::ostream& stream, const Scenario& scenario) {
   return stream << scenario.name;
+}
+
+Bounds make_merged_departure_bounds() {
+  return {.faults = {evict_replicas(1), evict_replicas(2)},
+          .racks = {0, 1, 2, 0},
+          .has_merges = true,
+          .has_partial_commits = true,
+          .has_root_lease = true};
 }
 
 std::vector<Scenario> list_scenarios() {
@@ -77,6 +87,35 @@ std::vector<Scenario> list_scenarios() {
        {{Rule::kCheckAnchor, kLostAnchor},
         {Rule::kAnchorBeforeDeletion, kDeletedStripe},
         {Rule::kNewHolderFencesAnchor, kLostAnchor}}},
+      {"ReplacementInTheRackOfAMember",
+       {.faults = {evict_replicas(2), evict_replicas(4), roll_back_replicas(9)},
+        .racks = {0, 1, 2, 0}},
+       {{Rule::kCountRacks, kLostCommit}}},
+      {"ReturnAfterJointRollback",
+       {.epochs = {1},
+        .faults = {evict_replicas(4), roll_back_replicas(3)},
+        .has_merges = true,
+        .allows_loss_of_all_replicas = true},
+       {{Rule::kHealthNeedsMerges, kStaleReplica}}},
+      {"TombstoneAndOldDisksInTurn",
+       {.first_holder_commit_count = 0, .faults = old_disks_in_turn, .has_tombstone = true},
+       {{Rule::kCatchUpCarriesFence, kUseAfterDeletion},
+        {Rule::kCountAcknowledgementsInOneVersion, kUseAfterDeletion}}},
+      {"PartialCommitAndEviction",
+       {.faults = {evict_replicas(kAny)}, .has_merges = true, .has_partial_commits = true},
+       {{Rule::kHealthNeedsFullCommits, kStaleReplica}}},
+      {"PartialCommitAndOldDisk",
+       {.faults = {roll_back_replicas(kAny), evict_replicas(kAny)},
+        .has_deletions = true,
+        .has_partial_commits = true,
+        .allows_loss_of_all_replicas = true},
+       {{Rule::kCheckAnchor, kLostAnchor}}},
+      {"PartialCommitAndRootLease",
+       {.faults = {evict_replicas(1), evict_replicas(2)},
+        .racks = {0, 1, 2, 0},
+        .has_partial_commits = true,
+        .has_root_lease = true},
+       {{Rule::kRefuseAfterTwoDepartures, kLostCommit}}},
   };
 }
 
@@ -117,10 +156,15 @@ TEST(RootModelRuleTest, SingleInSyncReplicaLosesCommit) {
                    Rule::kKeepTwoReplicasInSync, kLostCommit);
 }
 
+TEST(RootModelRuleTest, FormerMemberThatOnlyOneHasMergedLosesCommit) {
+  expect_violation(make_merged_departure_bounds(), Rule::kForgetAfterTwoMerges, kLostCommit);
+}
+
 // It takes about 30 s.
 TEST(RootModelRuleTest, DISABLED_LargerBoundsAreSafe) {
   const std::vector<Fault> faults{evict_replicas(kAny), restart_replicas(kAny),
                                   roll_back_replicas(kAny)};
+  expect_safe(make_merged_departure_bounds());
   for (const Fault first : faults) {
     expect_safe({.epochs = {1, 2, 2}, .faults = {first}, .delays_requests = true});
     expect_safe(

@@ -94,6 +94,24 @@ TEST_F(RootRedundancyTest, CommitsContinueWithoutManagersAndOneKilledServer) {
   expect_recovery({7, 8, 9});
 }
 
+TEST_F(RootRedundancyTest, TwoHostsThatEachLackOneLinkCommit) {
+  start_three_servers();
+  const std::unique_ptr<TestClient> other_host = cluster_->create_client("host1");
+  TestVolumeRecord other_record = create_test_volume(*cluster_, VolumeId{2});
+  TestHolder other_holder(*other_host, other_record);
+  ASSERT_TRUE(run_operation(other_holder.acquire_root()).is_ok());
+  cluster_->get_fabric().set_partitioned("host0", "storage0", true);
+  cluster_->get_fabric().set_partitioned("host1", "storage1", true);
+  for (std::uint64_t stamp = 1; stamp <= 10; ++stamp) {
+    Future<Status> other_write = other_holder.commit_extents({make_extent({0, 1}, stamp)});
+    write_blocks({0, 1}, stamp, 15s);
+    expect_completion(std::move(other_write), 15s);
+    get_simulator().run_for(1s);
+  }
+  cluster_->get_fabric().heal_partitions();
+  expect_recovery({10});
+}
+
 TEST_F(RootRedundancyTest, CommitWithoutManagersWaitsForASecondRack) {
   start_three_servers();
   stop_manager();
