@@ -19,6 +19,7 @@ struct Member {
   // By a report about the group's current version and this session.
   bool is_caught_up = false;
   bool is_unmerged = false;  // See proto::GroupMember.
+  bool is_needed = false;    // It rejoins although it is suspended.
 
   std::string_view get_rack() const { return observation.rack; }
   bool is_active() const { return is_in_sync() || state == proto::GroupMember::JOINING; }
@@ -41,6 +42,11 @@ using Members = std::vector<Member>;
 template <typename Predicate>
 int count_racks(const Members& members, Predicate is_counted) {
   return count_root_racks(members, is_counted, &Member::get_rack);
+}
+
+int count_running_racks(const Members& members) {
+  return count_racks(
+      members, [](const Member& member) { return member.is_in_sync() && member.is_running(); });
 }
 
 Members observe_members(const proto::StripeGroup& group,
@@ -84,11 +90,22 @@ void clear_unmerged_members(Members& members) {
   }
 }
 
+// A drive that answers the manager may be suspended for one host's broken link. If the in-sync
+// members do not suffice either, it lets the other hosts commit, each on the members that it
+// reaches.
+void mark_needed_members(Members& members) {
+  const bool is_blocked = count_running_racks(members) < kMinInSyncRootReplicaCount;
+  for (Member& member : members) {
+    member.is_needed = is_blocked && member.observation.session_id != 0 && !member.is_in_sync() &&
+                       member.is_kept();
+  }
+}
+
 // A restarted member stays in sync. If it were demoted, a power loss could leave a member that
 // stays down as one of the last two.
 void admit_members(Members& members) {
   for (Member& member : members) {
-    if (!member.is_running()) {
+    if (!member.is_running() && !member.is_needed) {
       continue;
     }
     member.session_id = member.observation.session_id;
@@ -106,14 +123,13 @@ void admit_members(Members& members) {
 // the group depend on that member's return. A destroyed member is evicted regardless, because a
 // restarted one would otherwise wait for it to catch up.
 void evict_members(Members& members) {
-  const int running_count = count_racks(
-      members, [](const Member& member) { return member.is_in_sync() && member.is_running(); });
+  const int running_count = count_running_racks(members);
   for (Member& member : members) {
     const bool is_failed = member.observation.is_suspended ||
                            (member.observation.is_abandoned && !member.is_running());
     const bool is_destroyed = member.observation.is_abandoned || member.observation.is_replaced;
     const auto required_count = is_destroyed ? 1 : kMinInSyncRootReplicaCount;
-    if (is_failed && (member.state == proto::GroupMember::JOINING ||
+    if (is_failed && ((member.state == proto::GroupMember::JOINING && !member.is_needed) ||
                       (member.is_in_sync() && running_count >= required_count))) {
       member.leave_group(proto::GroupMember::EVICTED);
     }
@@ -212,6 +228,7 @@ std::optional<proto::StripeGroup> plan_root_group(const proto::StripeGroup& grou
     return member.is_active() && member.observation.has_partial_commit &&
            member.observation.group_version == group.version();
   });
+  mark_needed_members(members);
   admit_members(members);
   evict_members(members);
   retire_members(members);

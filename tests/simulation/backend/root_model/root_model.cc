@@ -19,7 +19,7 @@ constexpr Index kMaxReplicaCount = 4;
 constexpr Index kInitialMembers = 0b111;
 constexpr Index kTombstoneEpoch = 0xFE;  // Its writer has the same id.
 constexpr Index kMaxHolderCount = 3;
-constexpr Index kMaxVersionCount = 12;
+constexpr Index kMaxVersionCount = 13;
 constexpr Index kNoWriter = 0xFF;
 // A holder's steps. Each from kWriteBack on writes one root.
 constexpr Index kFence = 0;
@@ -322,7 +322,8 @@ class Search {
   void expand_holder(const State& state, Index index) {
     const Holder& holder = state.holders[index];
     if (!holder.has_started) {
-      if (state.holders[index - 1].has_started) {
+      if (state.holders[index - 1].has_started &&
+          (!bounds_.is_sequential || state.fault_count == bounds_.faults.size())) {
         State next = state;
         next.holders[index].has_started = true;
         add_state(next, {"holder {} starts", index});
@@ -535,6 +536,9 @@ class Search {
     const auto others = static_cast<Index>(~(1 << index));
     const bool is_joining = has_bit(group.joining_mask, index);
     if (!is_joining && !has_bit(group.in_sync_mask, index)) {
+      if (bounds_.is_sequential) {
+        return;
+      }
       State next = state;
       Group& joined = add_version(next);
       set_bit(joined.joining_mask, index);
@@ -585,6 +589,11 @@ class Search {
   }
 
   void inject_fault(State state, Fault fault) {
+    if (fault.kind == FaultKind::kJoin) {
+      add_version(state).joining_mask |= fault.replica_mask;
+      add_state(state, {"replicas {:04b} start to join", fault.replica_mask});
+      return;
+    }
     if (fault.kind == FaultKind::kEviction) {
       Group& group = add_version(state);
       if (bounds_.has_root_lease) {

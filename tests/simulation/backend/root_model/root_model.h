@@ -42,6 +42,7 @@ enum class Rule : std::uint8_t {
 
 enum class FaultKind : std::uint8_t {
   kEviction,  // The replica may rejoin later.
+  kJoin,      // Of the spare replica.
   kRestart,
   kOldDisk,  // A restart with the initial contents.
 };
@@ -55,8 +56,10 @@ struct Bounds {
   std::vector<std::uint8_t> epochs{1, 2};      // Of two or three holders. Equal ones are reissued.
   std::uint8_t first_holder_commit_count = 1;  // At most two. The others commit once.
   std::vector<Fault> faults;                   // In this order, each at any time.
-  // Of each replica. A fourth one is no member at first, and may join at any time.
+  // Of each replica. A fourth one is the spare.
   std::vector<std::uint8_t> racks{0, 1, 2};
+  // No evicted replica returns, and the later holders start after the last fault.
+  bool is_sequential = false;
   bool has_deletions = false;
   bool has_merges = false;  // Caught-up members merge the others too, and the health is checked.
   bool has_partial_commits = false;  // A commit may complete on two racks.

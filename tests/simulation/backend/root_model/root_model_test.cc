@@ -12,6 +12,7 @@ constexpr Fault evict_replicas(std::uint8_t mask) { return {FaultKind::kEviction
 constexpr Fault restart_replicas(std::uint8_t mask) { return {FaultKind::kRestart, mask}; }
 constexpr Fault roll_back_replicas(std::uint8_t mask) { return {FaultKind::kOldDisk, mask}; }
 
+constexpr Fault kJoinSpare{FaultKind::kJoin, 8};
 constexpr std::uint8_t kAny = 0;
 constexpr const char* kLostCommit = "a completed commit is lost";
 constexpr const char* kLostAnchor = "an anchored commit is lost";
@@ -29,14 +30,6 @@ struct Scenario {
 
 std::ostream& operator<<(std::ostream& stream, const Scenario& scenario) {
   return stream << scenario.name;
-}
-
-Bounds make_merged_departure_bounds() {
-  return {.faults = {evict_replicas(1), evict_replicas(2)},
-          .racks = {0, 1, 2, 0},
-          .has_merges = true,
-          .has_partial_commits = true,
-          .has_root_lease = true};
 }
 
 std::vector<Scenario> list_scenarios() {
@@ -88,9 +81,9 @@ std::vector<Scenario> list_scenarios() {
         {Rule::kAnchorBeforeDeletion, kDeletedStripe},
         {Rule::kNewHolderFencesAnchor, kLostAnchor}}},
       {"ReplacementInTheRackOfAMember",
-       {.faults = {evict_replicas(2), evict_replicas(4), roll_back_replicas(9)},
-        .racks = {0, 1, 2, 0}},
-       {{Rule::kCountRacks, kLostCommit}}},
+       {.faults = {kJoinSpare, evict_replicas(2), roll_back_replicas(9)},
+        .racks = {0, 1, 2, 0},
+        .is_sequential = true}},
       {"ReturnAfterJointRollback",
        {.epochs = {1},
         .faults = {evict_replicas(4), roll_back_replicas(3)},
@@ -111,11 +104,14 @@ std::vector<Scenario> list_scenarios() {
         .allows_loss_of_all_replicas = true},
        {{Rule::kCheckAnchor, kLostAnchor}}},
       {"PartialCommitAndRootLease",
-       {.faults = {evict_replicas(1), evict_replicas(2)},
+       {.faults = {evict_replicas(1), kJoinSpare, evict_replicas(2)},
         .racks = {0, 1, 2, 0},
+        .is_sequential = true,
+        .has_merges = true,
         .has_partial_commits = true,
         .has_root_lease = true},
-       {{Rule::kRefuseAfterTwoDepartures, kLostCommit}}},
+       {{Rule::kRefuseAfterTwoDepartures, kLostCommit},
+        {Rule::kForgetAfterTwoMerges, kLostCommit}}},
   };
 }
 
@@ -156,15 +152,19 @@ TEST(RootModelRuleTest, SingleInSyncReplicaLosesCommit) {
                    Rule::kKeepTwoReplicasInSync, kLostCommit);
 }
 
-TEST(RootModelRuleTest, FormerMemberThatOnlyOneHasMergedLosesCommit) {
-  expect_violation(make_merged_departure_bounds(), Rule::kForgetAfterTwoMerges, kLostCommit);
+// With the rule, the second eviction waits.
+TEST(RootModelRuleTest, TwoInSyncReplicasInOneRackLoseCommit) {
+  expect_violation(
+      {.faults = {evict_replicas(2), kJoinSpare, evict_replicas(4), roll_back_replicas(9)},
+       .racks = {0, 1, 2, 0},
+       .is_sequential = true},
+      Rule::kCountRacks, kLostCommit);
 }
 
 // It takes about 30 s.
 TEST(RootModelRuleTest, DISABLED_LargerBoundsAreSafe) {
   const std::vector<Fault> faults{evict_replicas(kAny), restart_replicas(kAny),
                                   roll_back_replicas(kAny)};
-  expect_safe(make_merged_departure_bounds());
   for (const Fault first : faults) {
     expect_safe({.epochs = {1, 2, 2}, .faults = {first}, .delays_requests = true});
     expect_safe(
