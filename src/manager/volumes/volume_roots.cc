@@ -1,5 +1,7 @@
 #include "manager/volumes/volume_roots.h"
 
+#include <map>
+#include <tuple>
 #include <utility>
 
 #include "backend/root/root_client.h"
@@ -10,6 +12,24 @@
 #include "manager/volumes/attachment.h"
 
 namespace twinblk {
+namespace {
+
+// One group is probed first, and several if it is late. If none answers, the cause is probably not
+// in the choice.
+constexpr Duration kFirstProbeTimeout = std::chrono::milliseconds(100);
+constexpr Duration kProbeTimeout = std::chrono::milliseconds(500);
+constexpr int kMaxProbeCount = 32;
+
+// Any answer will do, so the volume id need not exist.
+Future<> probe_root_group(ManagerContext& context, stripe::GroupId group_id,
+                          Promise<stripe::GroupId>& answer) {
+  const auto root_register = stripe::create_root_register(
+      context.loop, context.rpc_client, context.volume_roots->get_groups(), VolumeId{1}, group_id);
+  std::ignore = co_await root_register->read_root();
+  answer.set_value(group_id);
+}
+
+}  // namespace
 
 VolumeRoots::VolumeRoots(ManagerContext& context, stripe::GroupController& controller,
                          ManagerClient& manager_client)
@@ -31,6 +51,28 @@ Status assign_root_group(Operation& operation, proto::VolumeRecord& record) {
   }
   record.set_root_group_id(to_integer(*group_id));
   return {};
+}
+
+Future<Status> assign_responsive_root_group(Operation& operation, proto::VolumeRecord& record) {
+  Promise<stripe::GroupId> promise;
+  Future<stripe::GroupId> answer = promise.get_future();
+  std::map<std::uint64_t, Future<>> probes;  // By group id.
+  for (int count = 1; count <= kMaxProbeCount && !answer.is_ready(); ++count) {
+    CO_RETURN_IF_ERROR(assign_root_group(operation, record));
+    if (const auto [probe, is_new] = probes.try_emplace(record.root_group_id()); is_new) {
+      probe->second = probe_root_group(operation.context, stripe::GroupId{probe->first}, promise);
+    }
+    if (count == 1 || count == kMaxProbeCount) {
+      Future<> timer =
+          operation.context.loop.sleep_for(count == 1 ? kFirstProbeTimeout : kProbeTimeout);
+      co_await wait_for_any(answer, timer);
+    }
+  }
+  if (!answer.is_ready()) {
+    co_return assign_root_group(operation, record);
+  }
+  record.set_root_group_id(to_integer(answer.get_value()));
+  co_return Status();
 }
 
 Future<Status> complete_root_creation(Operation& operation, proto::VolumeView& view) {

@@ -12,10 +12,13 @@ constexpr Fault evict_replicas(std::uint8_t mask) { return {FaultKind::kEviction
 constexpr Fault restart_replicas(std::uint8_t mask) { return {FaultKind::kRestart, mask}; }
 constexpr Fault roll_back_replicas(std::uint8_t mask) { return {FaultKind::kOldDisk, mask}; }
 
+constexpr Fault kJoinSpare{FaultKind::kJoin, 8};
 constexpr std::uint8_t kAny = 0;
 constexpr const char* kLostCommit = "a completed commit is lost";
 constexpr const char* kLostAnchor = "an anchored commit is lost";
 constexpr const char* kDeletedStripe = "a live stripe is deleted";
+constexpr const char* kStaleReplica = "a healthy group has a stale replica";
+constexpr const char* kUseAfterDeletion = "a holder uses a deleted volume";
 constexpr const char* kSharedEpoch = "two writers have used one epoch";
 
 struct Scenario {
@@ -77,6 +80,38 @@ std::vector<Scenario> list_scenarios() {
        {{Rule::kCheckAnchor, kLostAnchor},
         {Rule::kAnchorBeforeDeletion, kDeletedStripe},
         {Rule::kNewHolderFencesAnchor, kLostAnchor}}},
+      {"ReplacementInTheRackOfAMember",
+       {.faults = {kJoinSpare, evict_replicas(2), roll_back_replicas(9)},
+        .racks = {0, 1, 2, 0},
+        .is_sequential = true}},
+      {"ReturnAfterJointRollback",
+       {.epochs = {1},
+        .faults = {evict_replicas(4), roll_back_replicas(3)},
+        .has_merges = true,
+        .allows_loss_of_all_replicas = true},
+       {{Rule::kHealthNeedsMerges, kStaleReplica}}},
+      {"TombstoneAndOldDisksInTurn",
+       {.first_holder_commit_count = 0, .faults = old_disks_in_turn, .has_tombstone = true},
+       {{Rule::kCatchUpCarriesFence, kUseAfterDeletion},
+        {Rule::kCountAcknowledgementsInOneVersion, kUseAfterDeletion}}},
+      {"PartialCommitAndEviction",
+       {.faults = {evict_replicas(kAny)}, .has_merges = true, .has_partial_commits = true},
+       {{Rule::kHealthNeedsFullCommits, kStaleReplica}}},
+      {"PartialCommitAndOldDisk",
+       {.faults = {roll_back_replicas(kAny), evict_replicas(kAny)},
+        .has_deletions = true,
+        .has_partial_commits = true,
+        .allows_loss_of_all_replicas = true},
+       {{Rule::kCheckAnchor, kLostAnchor}}},
+      {"PartialCommitAndRootLease",
+       {.faults = {evict_replicas(1), kJoinSpare, evict_replicas(2)},
+        .racks = {0, 1, 2, 0},
+        .is_sequential = true,
+        .has_merges = true,
+        .has_partial_commits = true,
+        .has_root_lease = true},
+       {{Rule::kRefuseAfterTwoDepartures, kLostCommit},
+        {Rule::kForgetAfterTwoMerges, kLostCommit}}},
   };
 }
 
@@ -115,6 +150,15 @@ TEST(RootModelRuleTest, SourceThatAcceptsOlderVersionsLosesCommit) {
 TEST(RootModelRuleTest, SingleInSyncReplicaLosesCommit) {
   expect_violation({.faults = {evict_replicas(3), roll_back_replicas(4)}},
                    Rule::kKeepTwoReplicasInSync, kLostCommit);
+}
+
+// With the rule, the second eviction waits.
+TEST(RootModelRuleTest, TwoInSyncReplicasInOneRackLoseCommit) {
+  expect_violation(
+      {.faults = {evict_replicas(2), kJoinSpare, evict_replicas(4), roll_back_replicas(9)},
+       .racks = {0, 1, 2, 0},
+       .is_sequential = true},
+      Rule::kCountRacks, kLostCommit);
 }
 
 // It takes about 30 s.
