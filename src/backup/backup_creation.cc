@@ -4,8 +4,10 @@
 #include <atomic>
 #include <map>
 #include <optional>
+#include <random>
 
 #include "backup/backup_deletion.h"
+#include "backup/group_roster.h"
 #include "backup/task_pool.h"
 
 namespace twinblk::backup {
@@ -13,40 +15,81 @@ namespace {
 
 using Manifest = proto::BackupManifest;
 
-// Returns whether the backup exists. Fails if its name belongs to another snapshot.
-Result<bool> check_name(const Repository& repository, const Manifest& manifest) {
-  auto entries = repository.list_complete_entries(manifest.name());
+// Returns the backups in `directory` that have the name, by instance. Fails if one is of another
+// snapshot.
+Result<std::vector<StoredBackup>> find_instances(const Repository& repository,
+                                                 const Manifest& description,
+                                                 const char* directory) {
+  const bool is_complete = std::string_view(directory) == kCompleteDirectory;
+  const auto entries = is_complete ? repository.list_complete_entries(description.name())
+                                   : repository.list_entries(directory, description.name());
   RETURN_IF_ERROR(entries);
-  const bool is_present = std::erase(*entries, repository.make_entry(manifest)) != 0;
-  if (!entries->empty()) {
-    return make_error(ErrorCode::kAlreadyExists,
-                      "the repository has a backup of another snapshot that was named {}; delete "
-                      "that backup, or use another snapshot name",
-                      manifest.name());
+  const std::string snapshot_part = repository.make_entry(description).get_snapshot_part();
+  for (const BackupEntry& entry : *entries) {
+    if (entry.get_snapshot_part() != snapshot_part) {
+      return make_error(ErrorCode::kAlreadyExists,
+                        "the repository has {0} backup of another snapshot that was named {1}; run "
+                        "`twinblk backup delete {1} --id {2}`, or use another snapshot name",
+                        is_complete ? "a" : "an incomplete", description.name(), entry.snapshot_id);
+    }
   }
-  return is_present;
+  return repository.read_backups(directory, *entries);
+}
+
+// Returns false if its manifest or an index is damaged, or if a pack is missing.
+Result<bool> has_all_objects(const Repository& repository, const StoredBackup& backup) {
+  if (!backup.manifest.is_ok()) {
+    return false;
+  }
+  const Result<GroupInventory> inventory = read_inventory(repository, backup.entry);
+  RETURN_IF_ERROR(inventory);
+  for (const Manifest::Region& region : backup.manifest->regions()) {
+    const auto index =
+        repository.read_message<proto::BackupIndex>(backup.entry.make_data_key(region.object_id()));
+    if (const ErrorCode code = index.get_status().get_code();
+        code == ErrorCode::kNotFound || code == ErrorCode::kCorruption) {
+      return false;
+    }
+    RETURN_IF_ERROR(index);
+    for (const proto::BackupIndex::Pack& pack : index->packs()) {
+      if (!inventory->stored_ids.contains(pack.object_id())) {
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
+// Its high bits count the instances, and the others are random.
+std::uint64_t generate_next_instance(std::uint64_t highest_instance) {
+  constexpr int kRandomBitCount = 44;
+  std::random_device random;
+  return ((highest_instance >> kRandomBitCount) + 1) << kRandomBitCount |
+         std::uniform_int_distribution<std::uint64_t>(0, (1ULL << kRandomBitCount) - 1)(random);
 }
 
 class BackupWriter {
  public:
-  BackupWriter(const Repository& repository, SnapshotSource& source,
+  // `description` has the instance.
+  BackupWriter(const Repository& repository, SnapshotSource& source, const Manifest& description,
                const ProgressCallback& report_progress)
       : repository_(repository),
         source_(source),
         report_progress_(report_progress),
-        report_{.manifest = source.get_description()},
+        report_{.manifest = description},
         entry_(repository.make_entry(report_.manifest)) {}
 
-  Result<CreationReport> write_backup(bool is_full) {
+  Result<CreationReport> write_backup(bool is_resumed) {
     RETURN_IF_ERROR(
         repository_.write_message(entry_.make_key(kIncompleteDirectory), report_.manifest));
+    if (is_resumed) {
+      RETURN_IF_ERROR(write_retry_marker());
+    }
+    RETURN_IF_ERROR(update_roster(repository_, entry_.group, {entry_}));
     Result<GroupInventory> inventory = read_inventory(repository_, entry_);
     RETURN_IF_ERROR(inventory);
     inventory_ = *std::move(inventory);
-    if (is_full) {
-      // It replaces a damaged backup, whose objects other backups may have kept.
-      inventory_.stored_ids.clear();
-    } else {
+    if (!report_.manifest.is_full()) {
       RETURN_IF_ERROR(find_parent());
     }
     RETURN_IF_ERROR(load_changes());
@@ -76,7 +119,7 @@ class BackupWriter {
     std::map<std::string, const BackupEntry*> entries_by_snapshot;
     for (const BackupEntry& entry : *entries) {
       if (entry.group == entry_.group) {
-        entries_by_snapshot[entry.snapshot_id] = &entry;
+        entries_by_snapshot[entry.get_snapshot_part()] = &entry;
       }
     }
     std::ranges::sort(*snapshots, {}, &Manifest::snapshot_time);
@@ -84,7 +127,8 @@ class BackupWriter {
                  std::ranges::upper_bound(*snapshots, report_.manifest.snapshot_time(), {},
                                           &Manifest::snapshot_time));
     for (const Manifest& snapshot : *snapshots) {
-      const auto entry = entries_by_snapshot.find(repository_.make_entry(snapshot).snapshot_id);
+      const auto entry = 
+ entries_by_snapshot.find(repository_.make_entry(snapshot).get_snapshot_part());
       if (entry == entries_by_snapshot.end() ||
           snapshot.size_bytes() > report_.manifest.size_bytes()) {
         continue;
@@ -130,6 +174,7 @@ class BackupWriter {
   }
 
   // Equal descriptions denote equal contents, so an object that has the id need not be written.
+  // Each has the instance, so no request for a deleted backup names an object of this one.
   std::string choose_id(std::string description) const {
     while (
         inventory_.reserved_ids.contains(description = repository_.key.compute_id(description))) {
@@ -167,7 +212,11 @@ class BackupWriter {
     if (index.packs().empty()) {
       return {};
     }
-    const std::string id = choose_id("index " + index.SerializeAsString());
+    const std::string contents = index.SerializeAsString();
+    const std::string id =
+        contents == parent->SerializeAsString() && inventory_.is_usable(region.parent_index_id)
+            ? region.parent_index_id
+            : choose_id(fmt::format("index {} {}", entry_.snapshot_id, contents));
     used_ids_.push_back(id);
     Manifest::Region& reference = *report_.manifest.add_regions();
     reference.set_index(region_index);
@@ -197,8 +246,20 @@ class BackupWriter {
     return {};
   }
 
+  // Another request for the manifest may take effect after this command. A deletion that finds the
+  // marker therefore leaves a cancellation.
+  Status write_retry_marker() const {
+    return repository_.write_message(entry_.make_key(kRetriedDirectory), proto::BackupDeletion());
+  }
+
   // Only a deletion of this incomplete backup lets its objects disappear.
   Status check_concurrent_commands() const {
+    const Result<bool> is_cancelled = repository_.is_cancelled(entry_);
+    RETURN_IF_ERROR(is_cancelled);
+    if (*is_cancelled) {
+      return {ErrorCode::kConflict,
+              "a concurrent command has deleted this incomplete backup; repeat the command"};
+    }
     const Result<GroupInventory> inventory = read_inventory(repository_, entry_);
     RETURN_IF_ERROR(inventory);
     for (const std::string& id : used_ids_) {
@@ -208,35 +269,30 @@ class BackupWriter {
                           entry_.make_data_key(id));
       }
     }
-    return check_name(repository_, report_.manifest).get_status();
+    return find_instances(repository_, report_.manifest, kCompleteDirectory).get_status();
   }
 
   Status publish_manifest() const {
     RETURN_IF_ERROR(check_concurrent_commands());
     const std::string key = entry_.make_key(kCompleteDirectory);
-    const std::string cancellation_key = entry_.make_key(kCancelledDirectory);
-    const Status cancellation = repository_.store.read_object(cancellation_key).get_status();
-    if (cancellation.get_code() != ErrorCode::kNotFound) {
-      RETURN_IF_ERROR(cancellation);
+    const std::uint64_t unanswered_count = repository_.store.count_unanswered_writes();
+    const Status write = repository_.write_message(key, report_.manifest, ExistingFile::kKeep);
+    // An existing one is from a retried request, or from a concurrent command that may have
+    // confirmed it.
+    if (write.get_code() != ErrorCode::kAlreadyExists) {
+      RETURN_IF_ERROR(write);
     }
-    Status status = repository_.write_message(
-        key, report_.manifest, cancellation.is_ok() ? ExistingFile::kReplace : ExistingFile::kKeep);
-    if (status.get_code() == ErrorCode::kAlreadyExists) {
-      // It is from a retried request, or from a concurrent command for the same snapshot.
-      const Result<std::string> stored = repository_.read_contents(key);
-      if (!stored.is_ok() || *stored != report_.manifest.SerializeAsString()) {
-        return stored.get_status();
-      }
-    } else {
-      RETURN_IF_ERROR(status);
+    if (repository_.store.count_unanswered_writes() != unanswered_count) {
+      RETURN_IF_ERROR(write_retry_marker());
     }
-    status = check_concurrent_commands();
-    if (status.get_code() == ErrorCode::kConflict ||
-        status.get_code() == ErrorCode::kAlreadyExists) {
+    const Status status = check_concurrent_commands();
+    if (write.is_ok() && (status.get_code() == ErrorCode::kConflict ||
+                          status.get_code() == ErrorCode::kAlreadyExists)) {
       RETURN_IF_ERROR(repository_.store.delete_object(key));
     }
     RETURN_IF_ERROR(status);
-    return repository_.store.delete_object(cancellation_key);
+    // A concurrent update may have lost the entry.
+    return update_roster(repository_, entry_.group, {entry_});
   }
 
   const Repository& repository_;
@@ -254,24 +310,116 @@ class BackupWriter {
   TaskPool pool_;
 };
 
+// The backups of one snapshot, by instance.
+struct Instances {
+  std::vector<StoredBackup> complete;
+  std::vector<StoredBackup> incomplete;
+
+  static Result<Instances> find_all(const Repository& repository, const Manifest& description) {
+    auto incomplete = find_instances(repository, description, kIncompleteDirectory);
+    RETURN_IF_ERROR(incomplete);
+    auto complete = find_instances(repository, description, kCompleteDirectory);
+    RETURN_IF_ERROR(complete);
+    return Instances{*std::move(complete), *std::move(incomplete)};
+  }
+
+  std::uint64_t get_highest_instance() const {
+    return std::max(complete.empty() ? 0 : complete.back().get_instance(),
+                    incomplete.empty() ? 0 : incomplete.back().get_instance());
+  }
+};
+
+// Returns the description of the interrupted creation that this one continues, if there is one.
+Result<std::optional<Manifest>> find_interrupted_creation(const Repository& repository,
+                                                          const Instances& instances,
+                                                          bool is_full) {
+  std::optional<Manifest> description;
+  if (instances.incomplete.empty()) {
+    return description;
+  }
+  const StoredBackup& latest = instances.incomplete.back();
+  const Result<bool> is_cancelled = repository.is_cancelled(latest.entry);
+  RETURN_IF_ERROR(is_cancelled);
+  if (latest.manifest.is_ok() && !*is_cancelled && (latest.manifest->is_full() || !is_full) &&
+      (instances.complete.empty() ||
+       latest.get_instance() > instances.complete.back().get_instance())) {
+    description = *latest.manifest;
+  }
+  return description;
+}
+
+Result<CreationReport> find_or_write_backup(const Repository& repository, SnapshotSource& source,
+                                            bool is_full, const ProgressCallback& report_progress) {
+  const Result<Instances> instances = Instances::find_all(repository, source.get_description());
+  RETURN_IF_ERROR(instances);
+  if (!is_full && !instances->complete.empty()) {
+    const Result<bool> is_whole = has_all_objects(repository, instances->complete.back());
+    RETURN_IF_ERROR(is_whole);
+    if (*is_whole) {
+      return CreationReport{.manifest = *instances->complete.back().manifest, .was_present = true};
+    }
+    is_full = true;
+  }
+  const auto interrupted = find_interrupted_creation(repository, *instances, is_full);
+  RETURN_IF_ERROR(interrupted);
+  Manifest description = interrupted->value_or(source.get_description());
+  if (!*interrupted) {
+    description.set_instance(generate_next_instance(instances->get_highest_instance()));
+    description.set_is_full(is_full);
+  }
+  return BackupWriter(repository, source, description, report_progress)
+      .write_backup(interrupted->has_value());
+}
+
+// Deletes the lower instances of the complete backup `manifest`, and collects the group's garbage.
+Status remove_replaced_backups(const Repository& repository, const Manifest& manifest) {
+  const BackupEntry entry = repository.make_entry(manifest);
+  const Result<Instances> instances = Instances::find_all(repository, manifest);
+  RETURN_IF_ERROR(instances);
+  std::vector<BackupEntry> replaced;
+  for (const auto* backups : {&instances->complete, &instances->incomplete}) {
+    for (const StoredBackup& backup : *backups) {
+      if (backup.get_instance() < manifest.instance() && backup.entry != entry) {
+        replaced.push_back(backup.entry);
+      }
+    }
+  }
+  return (replaced.empty() ? collect_garbage(repository, entry)
+                           : delete_entries(repository, replaced))
+      .get_status();
+}
+
+// Whoever left the incomplete entry may have a request for the manifest in flight.
+Status remove_incomplete_entry(const Repository& repository, const CreationReport& report) {
+  const BackupEntry entry = repository.make_entry(report.manifest);
+  const std::string key = entry.make_key(kIncompleteDirectory);
+  if (report.was_present) {
+    const Result<bool> exists = repository.has_object(key);
+    if (!exists.is_ok() || !*exists) {
+      return exists.get_status();
+    }
+    RETURN_IF_ERROR(
+        repository.write_message(entry.make_key(kRetriedDirectory), proto::BackupDeletion()));
+  }
+  return repository.store.delete_object(key);
+}
+
 }  // namespace
 
 Result<CreationReport> create_backup(const Repository& repository, SnapshotSource& source,
                                      bool is_full, const ProgressCallback& report_progress) {
-  const Result<bool> is_present = check_name(repository, source.get_description());
-  RETURN_IF_ERROR(is_present);
-  const BackupEntry entry = repository.make_entry(source.get_description());
-  Result<CreationReport> report = CreationReport{.was_present = true};
-  if (*is_present) {
-    const auto manifest = repository.read_message<Manifest>(entry.make_key(kCompleteDirectory));
-    RETURN_IF_ERROR(manifest);
-    report->manifest = *manifest;
-  } else {
-    report = BackupWriter(repository, source, report_progress).write_backup(is_full);
-    RETURN_IF_ERROR(report);
+  Result<CreationReport> report =
+      find_or_write_backup(repository, source, is_full, report_progress);
+  // A concurrent creation with a higher instance cancels this one once it is complete.
+  if (report.get_status().get_code() == ErrorCode::kConflict && !is_full) {
+    const auto complete = find_instances(repository, source.get_description(), kCompleteDirectory);
+    if (complete.is_ok() && !complete->empty()) {
+      report = find_or_write_backup(repository, source, is_full, report_progress);
+    }
   }
-  RETURN_IF_ERROR(repository.store.delete_object(entry.make_key(kIncompleteDirectory)));
-  report->collection_error = collect_garbage(repository, entry).get_status();
+  RETURN_IF_ERROR(report);
+  RETURN_IF_ERROR(remove_incomplete_entry(repository, *report));
+  report->collection_error = remove_replaced_backups(repository, report->manifest);
   return report;
 }
 

@@ -1,8 +1,12 @@
 #include "backup/backup_deletion.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
+#include <map>
 #include <random>
 
+#include "backup/group_roster.h"
 #include "backup/task_pool.h"
 
 namespace twinblk::backup {
@@ -11,18 +15,23 @@ namespace {
 // Keeps a deletion record below kMaxObjectBytes.
 constexpr int kMaxRecordIdCount = 1'000'000;
 
-Result<std::vector<BackupEntry>> list_group(const Repository& repository, const char* directory,
-                                            const BackupEntry& member) {
-  auto entries = repository.list_entries(directory);
-  RETURN_IF_ERROR(entries);
-  std::erase_if(*entries, [&](const BackupEntry& entry) { return entry.group != member.group; });
-  return entries;
+// A full repository accepts no marker or record. It lets no creation finish either, against which
+// they protect.
+Status ignore_no_space(const Status& status) {
+  return status.get_code() == ErrorCode::kNoSpace ? Status() : status;
+}
+
+Status write_marker(const Repository& repository, const BackupEntry& entry, const char* directory) {
+  return repository.write_message(entry.make_key(directory), proto::BackupDeletion());
 }
 
 class Collector {
  public:
-  Collector(const Repository& repository, const BackupEntry& entry)
-      : repository_(repository), entry_(entry) {}
+  // `members` are the entries that the caller has seen.
+  Collector(const Repository& repository, const BackupEntry& entry, std::set<BackupEntry> members)
+      : repository_(repository), entry_(entry), members_(std::move(members)) {}
+
+  const std::set<BackupEntry>& get_members() const { return members_; }
 
   Result<bool> remove_garbage() {
     auto garbage = repository_.store.list_objects(entry_.make_data_key(""));
@@ -42,36 +51,60 @@ class Collector {
 
  private:
   // Returns false if a creation is in progress. A creation writes its manifest before it removes
-  // its incomplete entry, so this order of the listings finds at least one of them.
+  // its incomplete entry, so this order of the listings and reads finds at least one of them.
   Result<bool> find_live_objects() {
-    auto entries = list_group(repository_, kIncompleteDirectory, entry_);
-    RETURN_IF_ERROR(entries);
-    if (!entries->empty()) {
-      return false;
-    }
-    entries = list_group(repository_, kCompleteDirectory, entry_);
-    RETURN_IF_ERROR(entries);
-    for (const BackupEntry& entry : *entries) {
-      const auto manifest =
-          repository_.read_message<proto::BackupManifest>(entry.make_key(kCompleteDirectory));
-      if (manifest.get_status().get_code() != ErrorCode::kNotFound) {
-        RETURN_IF_ERROR(manifest);
-        RETURN_IF_ERROR(add_live_objects(*manifest));
+    Result<std::set<BackupEntry>> listed = list_possible_members(repository_, entry_.group);
+    RETURN_IF_ERROR(listed);
+    members_.merge(*listed);
+    for (const BackupEntry& entry : members_) {
+      if (live_entries_.contains(entry)) {
+        continue;
+      }
+      const Result<bool> has_begun = repository_.has_object(entry.make_key(kIncompleteDirectory));
+      RETURN_IF_ERROR(has_begun);
+      const Result<bool> is_complete = add_backup(entry);
+      RETURN_IF_ERROR(is_complete);
+      if (*is_complete) {
+        live_entries_.insert(entry);
+      } else if (*has_begun) {
+        return false;
       }
     }
     return true;
   }
 
-  Status add_live_objects(const proto::BackupManifest& manifest) {
-    for (const proto::BackupManifest::Region& region : manifest.regions()) {
-      if (live_ids_.insert(region.object_id()).second) {
+  // Returns whether it is complete.
+  Result<bool> add_backup(const BackupEntry& entry) {
+    Result<bool> is_complete = repository_.is_complete(entry);
+    if (!is_complete.is_ok() || !*is_complete) {
+      return is_complete;
+    }
+    const Status status = add_live_objects(entry.make_key(kCompleteDirectory));
+    if (status.is_ok()) {
+      return true;
+    }
+    // A concurrent deletion may have removed it since.
+    is_complete = repository_.is_complete(entry);
+    return is_complete.is_ok() && *is_complete ? Result<bool>(status) : is_complete;
+  }
+
+  Status add_live_objects(const std::string& manifest_key) {
+    const auto make_read_error = [](const std::string& name, const Status& cause) {
+      return make_error(cause.get_code(), "no space is freed, because backup {} cannot be read: {}",
+                        name, cause);
+    };
+    const auto manifest = repository_.read_message<proto::BackupManifest>(manifest_key);
+    if (!manifest.is_ok()) {
+      return make_read_error(manifest_key, manifest.get_status());
+    }
+    for (const proto::BackupManifest::Region& region : manifest->regions()) {
+      if (!live_ids_.contains(region.object_id())) {
         const auto index =
             repository_.read_message<proto::BackupIndex>(entry_.make_data_key(region.object_id()));
         if (!index.is_ok()) {
-          return make_error(index.get_status().get_code(),
-                            "no space is freed, because backup {} cannot be read: {}",
-                            manifest.name(), index.get_status());
+          return make_read_error(manifest->name(), index.get_status());
         }
+        live_ids_.insert(region.object_id());
         for (const proto::BackupIndex::Pack& pack : index->packs()) {
           live_ids_.insert(pack.object_id());
         }
@@ -85,7 +118,7 @@ class Collector {
     std::random_device random;
     const std::string key = entry_.make_deletion_key(
         fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random()));
-    RETURN_IF_ERROR(repository_.write_message(key, deletion));
+    RETURN_IF_ERROR(ignore_no_space(repository_.write_message(key, deletion)));
     Result<bool> is_idle = find_live_objects();
     if (is_idle.is_ok() && *is_idle) {
       // After a failure the record stays, because the request may still take effect.
@@ -104,8 +137,97 @@ class Collector {
 
   const Repository& repository_;
   const BackupEntry& entry_;
+  std::set<BackupEntry> members_;
+  std::set<BackupEntry> live_entries_;  // live_ids_ has their objects.
   std::set<std::string> live_ids_;
 };
+
+// It does not rely on the markers, which a concurrent collection may have removed.
+Result<bool> collect_group(const Repository& repository, const BackupEntry& entry,
+                           std::set<BackupEntry> members) {
+  const auto markers = list_group(repository, kDeletedDirectory, entry.group);
+  RETURN_IF_ERROR(markers);
+  Collector collector(repository, entry, std::move(members));
+  Result<bool> is_collected = collector.remove_garbage();
+  if (is_collected.is_ok() && *is_collected) {
+    RETURN_IF_ERROR(
+        ignore_no_space(update_roster(repository, entry.group, collector.get_members())));
+    for (const BackupEntry& marker : *markers) {
+      RETURN_IF_ERROR(repository.store.delete_object(marker.make_key(kDeletedDirectory)));
+    }
+  }
+  return is_collected;
+}
+
+// Returns whether the entry needs a cancellation marker that did not fit.
+Result<bool> remove_entry(const Repository& repository, const BackupEntry& entry) {
+  // This marker lets a repeated command find the group. A concurrent collection may remove it while
+  // the entry still exists, so it is written again.
+  RETURN_IF_ERROR(ignore_no_space(write_marker(repository, entry, kDeletedDirectory)));
+  Status cancellation;
+  for (const char* directory : {kIncompleteDirectory, kRetriedDirectory}) {
+    const Result<bool> may_get_manifest = repository.has_object(entry.make_key(directory));
+    RETURN_IF_ERROR(may_get_manifest);
+    if (*may_get_manifest) {
+      cancellation = write_marker(repository, entry, kCancelledDirectory);
+      RETURN_IF_ERROR(ignore_no_space(cancellation));
+      break;
+    }
+  }
+  for (const char* directory : {kIncompleteDirectory, kCompleteDirectory, kRetriedDirectory}) {
+    RETURN_IF_ERROR(repository.store.delete_object(entry.make_key(directory)));
+  }
+  RETURN_IF_ERROR(ignore_no_space(write_marker(repository, entry, kDeletedDirectory)));
+  return !cancellation.is_ok();
+}
+
+// Returns the entries that have `name`, each with its listed state. That of a cancelled one is empty.
+Result<std::map<BackupEntry, std::string>> find_entry_states(const Repository& repository,
+                                                             const std::string& name) {
+  std::map<BackupEntry, std::string> states;
+  for (const std::string_view directory : {kIncompleteDirectory, kCompleteDirectory}) {
+    if (name.starts_with(directory)) {
+      const auto entry = BackupEntry::parse_name(name.substr(directory.size()));
+      const Result<bool> exists = entry ? repository.has_object(name) : Result<bool>(false);
+      RETURN_IF_ERROR(exists);
+      if (*exists) {
+        states[*entry] = "damaged";
+      }
+      return states;
+    }
+  }
+  for (const auto& [directory, state] : {std::pair(kIncompleteDirectory, "incomplete"),
+                                         std::pair(kCompleteDirectory, "complete")}) {
+    const auto entries = repository.list_entries(directory, name);
+    RETURN_IF_ERROR(entries);
+    for (const BackupEntry& entry : *entries) {
+      const Result<bool> is_cancelled = repository.is_cancelled(entry);
+      RETURN_IF_ERROR(is_cancelled);
+      states[entry] = *is_cancelled ? "" : state;
+    }
+  }
+  return states;
+}
+
+// The instances of one snapshot that have one state are one backup.
+Status require_single_backup(const std::string& name,
+                             const std::map<BackupEntry, std::string>& states) {
+  std::set<std::string> backups;
+  std::vector<std::string> choices;
+  for (const auto& [entry, state] : states) {
+    if (!state.empty()) {
+      backups.insert(entry.get_snapshot_part() + state);
+      choices.push_back(fmt::format("--id {} ({})", entry.snapshot_id, state));
+    }
+  }
+  if (backups.size() > 1) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} backups are named {}, so none was deleted; see `twinblk backup list`, and "
+                      "pass {}",
+                      backups.size(), name, fmt::join(choices, " or "));
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -117,7 +239,9 @@ Result<GroupInventory> read_inventory(const Repository& repository, const Backup
   for (const std::string& id : *ids) {
     const auto deletion =
         repository.read_message<proto::BackupDeletion>(entry.make_deletion_key(id));
-    if (deletion.get_status().get_code() != ErrorCode::kNotFound) {
+    // A damaged record is an old one. No complete backup has its objects, and no new one their ids.
+    if (const ErrorCode code = deletion.get_status().get_code();
+        code != ErrorCode::kNotFound && code != ErrorCode::kCorruption) {
       RETURN_IF_ERROR(deletion);
       inventory.reserved_ids.insert(deletion->object_ids().begin(), deletion->object_ids().end());
     }
@@ -130,46 +254,56 @@ Result<GroupInventory> read_inventory(const Repository& repository, const Backup
 }
 
 Result<bool> collect_garbage(const Repository& repository, const BackupEntry& entry) {
-  auto deleted = list_group(repository, kDeletedDirectory, entry);
-  RETURN_IF_ERROR(deleted);
-  if (deleted->empty()) {
-    return true;
-  }
-  Result<bool> is_collected = Collector(repository, entry).remove_garbage();
-  if (is_collected.is_ok() && *is_collected) {
-    for (const BackupEntry& marker : *deleted) {
-      RETURN_IF_ERROR(repository.store.delete_object(marker.make_key(kDeletedDirectory)));
+  const auto markers = list_group(repository, kDeletedDirectory, entry.group);
+  RETURN_IF_ERROR(markers);
+  return markers->empty() ? Result<bool>(true) : collect_group(repository, entry, {entry});
+}
+
+Result<bool> delete_entries(const Repository& repository, const std::vector<BackupEntry>& entries) {
+  Result<std::set<BackupEntry>> members = list_possible_members(repository, entries.front().group);
+  RETURN_IF_ERROR(members);
+  std::vector<BackupEntry> uncancelled_entries;
+  for (const BackupEntry& entry : entries) {
+    const Result<bool> needs_marker = remove_entry(repository, entry);
+    RETURN_IF_ERROR(needs_marker);
+    if (*needs_marker) {
+      uncancelled_entries.push_back(entry);
     }
+  }
+  Result<bool> is_collected = collect_group(repository, entries.front(), *std::move(members));
+  for (const BackupEntry& entry : uncancelled_entries) {
+    RETURN_IF_ERROR(ignore_no_space(write_marker(repository, entry, kCancelledDirectory)));
   }
   return is_collected;
 }
 
-Result<DeletionReport> delete_backup(const Repository& repository, const std::string& name) {
+Result<DeletionReport> delete_backup(const Repository& repository, const std::string& name,
+                                     std::string_view id) {
   CHECK(!name.empty());
-  DeletionReport report;
-  for (const char* directory : {kIncompleteDirectory, kCompleteDirectory}) {
-    const auto entries = repository.list_entries(directory, name);
-    RETURN_IF_ERROR(entries);
-    for (const BackupEntry& entry : *entries) {
-      // The marker lets a repeated command find the group. A concurrent collection may remove it
-      // while the entry still exists, so it is written again.
-      const std::string marker_key = entry.make_key(kDeletedDirectory);
-      RETURN_IF_ERROR(repository.write_message(marker_key, proto::BackupDeletion()));
-      if (std::string_view(directory) == kIncompleteDirectory) {
-        RETURN_IF_ERROR(
-            repository.write_message(entry.make_key(kCancelledDirectory), proto::BackupDeletion()));
-      }
-      RETURN_IF_ERROR(repository.store.delete_object(entry.make_key(directory)));
-      RETURN_IF_ERROR(repository.write_message(marker_key, proto::BackupDeletion()));
-      report.was_present = true;
-    }
+  auto states = find_entry_states(repository, name);
+  RETURN_IF_ERROR(states);
+  std::erase_if(*states,
+                [&](const auto& state) { return !id.empty() && state.first.snapshot_id != id; });
+  RETURN_IF_ERROR(require_single_backup(name, *states));
+  DeletionReport report{.was_present = !states->empty()};
+  std::map<std::string, std::vector<BackupEntry>> entries_by_group;
+  for (const auto& [entry, state] : *states) {
+    entries_by_group[entry.group].push_back(entry);
   }
-  const auto entries = repository.list_entries(kDeletedDirectory, name);
-  RETURN_IF_ERROR(entries);
-  for (const BackupEntry& entry : *entries) {
-    const Result<bool> is_collected = collect_garbage(repository, entry);
+  for (const auto& [group, entries] : entries_by_group) {
+    const Result<bool> is_collected = delete_entries(repository, entries);
     RETURN_IF_ERROR(is_collected);
     report.is_space_freed &= *is_collected;
+  }
+  // An interrupted deletion has left these.
+  const auto markers = repository.list_entries(kDeletedDirectory, name);
+  RETURN_IF_ERROR(markers);
+  for (const BackupEntry& entry : *markers) {
+    if (!entries_by_group.contains(entry.group)) {
+      const Result<bool> is_collected = collect_garbage(repository, entry);
+      RETURN_IF_ERROR(is_collected);
+      report.is_space_freed &= *is_collected;
+    }
   }
   return report;
 }

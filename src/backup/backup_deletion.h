@@ -28,7 +28,13 @@ struct DeletionReport {
   bool is_space_freed = true;
 };
 
-// Deletes the backup named VOLUME@SNAPSHOT, even if it is incomplete or damaged.
-Result<DeletionReport> delete_backup(const Repository& repository, const std::string& name);
+// Deletes these entries of one group, complete or not, and collects the garbage.
+Result<bool> delete_entries(const Repository& repository, const std::vector<BackupEntry>& entries);
+
+// Deletes one backup, even if it is incomplete or damaged, or the repository is full. `name` is
+// VOLUME@SNAPSHOT or the key of a damaged manifest. It fails if several backups have the name, unless
+// `id` is the BackupEntry::snapshot_id of one.
+Result<DeletionReport> delete_backup(const Repository& repository, const std::string& name,
+                                     std::string_view id = "");
 
 }  // namespace twinblk::backup

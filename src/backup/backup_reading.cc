@@ -4,6 +4,7 @@
 #include <atomic>
 #include <map>
 
+#include "backup/group_roster.h"
 #include "backup/task_pool.h"
 
 namespace twinblk::backup {
@@ -56,7 +57,6 @@ class Verifier {
     if (std::exchange(group_, entry.group) != entry.group) {
       pack_results_.clear();
     }
-    ++report.backup_count;
     const auto manifest = repository_.read_message<Manifest>(entry.make_key(kCompleteDirectory));
     Status status = manifest.get_status();
     std::vector<const Status*> results{&status};
@@ -68,6 +68,14 @@ class Verifier {
       });
       RETURN_IF_ERROR(pool_.wait_for_tasks());
     }
+    if (std::ranges::any_of(results, [](const Status* result) { return is_damage(*result); })) {
+      // It may have been deleted since the listing.
+      const Result<bool> exists = repository_.is_complete(entry);
+      if (!exists.is_ok() || !*exists) {
+        return exists.get_status();
+      }
+    }
+    ++report.backup_count;
     for (const Status* result : results) {
       if (is_damage(*result)) {
         report.problems.push_back(
@@ -96,6 +104,28 @@ class Verifier {
   std::atomic<std::uint64_t> verified_bytes_ = 0;
   TaskPool pool_;
 };
+
+// Those that the listing has, and those that only a roster names.
+Result<std::vector<BackupEntry>> list_all_complete_entries(const Repository& repository) {
+  auto entries = repository.list_complete_entries();
+  RETURN_IF_ERROR(entries);
+  const std::set<BackupEntry> listed(entries->begin(), entries->end());
+  const auto groups = repository.store.list_objects(kRosterDirectory);
+  RETURN_IF_ERROR(groups);
+  for (const std::string& group : *groups) {
+    const Result<std::set<BackupEntry>> roster = read_roster(repository, group);
+    RETURN_IF_ERROR(roster);
+    for (const BackupEntry& entry : *roster) {
+      const Result<bool> is_omitted =
+          listed.contains(entry) ? Result<bool>(false) : repository.is_complete(entry);
+      RETURN_IF_ERROR(is_omitted);
+      if (*is_omitted) {
+        entries->push_back(entry);
+      }
+    }
+  }
+  return entries;
+}
 
 }  // namespace
 
@@ -151,6 +181,7 @@ Result<std::vector<BackupListing>> list_backups(const Repository& repository,
     } else if (manifest.get_status().get_code() != ErrorCode::kCorruption) {
       return is_damage(manifest.get_status()) ? Status() : manifest.get_status();
     }
+    listing.id = entry.snapshot_id;
     const std::lock_guard lock(mutex);
     listings[listing.manifest.snapshot_time() + entry.make_key("")] = listing;
     return {};
@@ -178,16 +209,19 @@ Result<std::vector<BackupListing>> list_backups(const Repository& repository,
 
 Result<VerificationReport> verify_backups(const Repository& repository, const std::string& name,
                                           const ProgressCallback& report_progress) {
-  if (!name.empty()) {
-    RETURN_IF_ERROR(repository.find_backup(name));
-  }
-  auto entries = repository.list_complete_entries(name);
+  auto entries =
+      name.empty() ? list_all_complete_entries(repository) : repository.list_complete_entries(name);
   RETURN_IF_ERROR(entries);
   std::ranges::sort(*entries, {}, &BackupEntry::group);
   VerificationReport report;
   Verifier verifier(repository, report_progress);
   for (const BackupEntry& entry : *entries) {
     RETURN_IF_ERROR(verifier.verify_backup(entry, report));
+  }
+  if (!name.empty() && report.backup_count == 0) {
+    return make_error(ErrorCode::kNotFound,
+                      "the repository has 0 complete backups named {}; see `twinblk backup list`",
+                      name);
   }
   return report;
 }

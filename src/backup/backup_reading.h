@@ -27,6 +27,7 @@ struct BackupListing {
   std::string state;  // "complete", "incomplete" or "damaged".
   proto::BackupManifest
       manifest;  // Without regions. If it is damaged, its name is the object's key.
+  std::string id;  // BackupEntry::snapshot_id.
 };
 
 // An empty `name` selects all backups, and one without '@' those of a volume.

@@ -1,7 +1,48 @@
 #include "backup/repository.h"
 
+#include <algorithm>
+#include <set>
+#include <thread>
+
+#include "base/backoff.h"
+
 namespace twinblk::backup {
 namespace {
+
+// A listing of kCompleteDirectory that lacks this object is incomplete.
+constexpr const char* kSentinelName = "sentinel";
+constexpr int kMaxListingCount = 6;
+
+Result<std::vector<std::string>> list_directory(const Repository& repository,
+                                                const std::string& directory) {
+  Backoff backoff(std::chrono::milliseconds(50), std::chrono::seconds(1));
+  for (int listing_count = 1;; ++listing_count) {
+    auto names = repository.store.list_objects(directory);
+    if (!names.is_ok() || directory != kCompleteDirectory ||
+        std::ranges::count(*names, kSentinelName) > 0) {
+      return names;
+    }
+    const Result<bool> has_sentinel = repository.has_object(directory + kSentinelName);
+    RETURN_IF_ERROR(has_sentinel);
+    if (!*has_sentinel) {
+      return names;
+    }
+    if (listing_count == kMaxListingCount) {
+      return make_error(ErrorCode::kUnavailable,
+                        "the server's listings of {} omit objects that exist; repeat the command "
+                        "once it has recovered",
+                        directory);
+    }
+    std::this_thread::sleep_for(backoff.take_delay());
+  }
+}
+
+Status create_sentinel(const Repository& repository) {
+  const std::string key = std::string(kCompleteDirectory) + kSentinelName;
+  const Result<bool> exists = repository.has_object(key);
+  return !exists.is_ok() || *exists ? exists.get_status()
+                                    : repository.write_message(key, proto::BackupDeletion());
+}
 
 Status create_config(ObjectStore& store, std::string_view password, bool may_create) {
   const auto backups = store.list_objects(kCompleteDirectory);
@@ -23,8 +64,18 @@ Status create_config(ObjectStore& store, std::string_view password, bool may_cre
 
 }  // namespace
 
+// The temporary files of a directory store have longer names.
+std::optional<BackupEntry> BackupEntry::parse_name(std::string_view object_name) {
+  if (object_name.size() != 3 * kIdLength + 2) {
+    return std::nullopt;
+  }
+  return BackupEntry{std::string(object_name.substr(0, kIdLength)),
+                     std::string(object_name.substr(kIdLength + 1, kIdLength)),
+                     std::string(object_name.substr(2 * (kIdLength + 1)))};
+}
+
 Result<Repository> Repository::open_repository(ObjectStore& store, std::string_view password,
-                                               bool may_create) {
+                                               bool may_create, bool is_for_creation) {
   Result<std::string> config = store.read_object("config");
   if (config.get_status().get_code() == ErrorCode::kNotFound) {
     RETURN_IF_ERROR(create_config(store, password, may_create));
@@ -33,28 +84,34 @@ Result<Repository> Repository::open_repository(ObjectStore& store, std::string_v
   RETURN_IF_ERROR(config);
   Result<RepositoryKey> key = RepositoryKey::parse_config(*config, password);
   RETURN_IF_ERROR(key);
-  return Repository(store, *std::move(key));
+  Repository repository(store, *std::move(key));
+  if (is_for_creation) {
+    RETURN_IF_ERROR(create_sentinel(repository));
+  }
+  return repository;
 }
 
 BackupEntry Repository::make_entry(const proto::BackupManifest& manifest) const {
-  return {key.compute_id("name " + manifest.name()),
+  BackupEntry entry{key.compute_id("name " + manifest.name()),
           key.compute_id(fmt::format("volume {}", manifest.volume_id())),
           key.compute_id(fmt::format("snapshot {} {} {}", manifest.volume_id(),
                                      manifest.snapshot_id(), manifest.snapshot_time()))};
+  if (manifest.instance() != 0) {
+    entry.snapshot_id = fmt::format("{}{:016x}", entry.get_snapshot_part(), manifest.instance());
+  }
+  return entry;
 }
 
 Result<std::vector<BackupEntry>> Repository::list_entries(const char* directory,
                                                           std::string_view name) const {
-  const auto object_names = store.list_objects(directory);
+  const auto object_names = list_directory(*this, directory);
   RETURN_IF_ERROR(object_names);
   const std::string prefix = name.empty() ? "" : key.compute_id(fmt::format("name {}", name));
   std::vector<BackupEntry> entries;
   for (const std::string& object_name : *object_names) {
-    // The temporary files of a directory store have longer names.
-    if (object_name.size() == 3 * kIdLength + 2 && object_name.starts_with(prefix)) {
-      entries.push_back({object_name.substr(0, kIdLength),
-                         object_name.substr(kIdLength + 1, kIdLength),
-                         object_name.substr(2 * (kIdLength + 1))});
+    if (const auto entry = BackupEntry::parse_name(object_name);
+        entry && object_name.starts_with(prefix)) {
+      entries.push_back(*entry);
     }
   }
   return entries;
@@ -66,20 +123,78 @@ Result<std::vector<BackupEntry>> Repository::list_complete_entries(std::string_v
   const auto cancelled_entries = list_entries(kCancelledDirectory, name);
   RETURN_IF_ERROR(cancelled_entries);
   for (const BackupEntry& cancelled : *cancelled_entries) {
-    std::erase(*entries, cancelled);
+    if (std::ranges::count(*entries, cancelled) > 0) {
+      const Result<bool> is_authentic = is_cancelled(cancelled);
+      RETURN_IF_ERROR(is_authentic);
+      if (*is_authentic) {
+        std::erase(*entries, cancelled);
+      }
+    }
   }
   return entries;
 }
 
-Result<BackupEntry> Repository::find_backup(std::string_view name) const {
-  const auto entries = list_complete_entries(name);
-  RETURN_IF_ERROR(entries);
-  if (entries->size() != 1) {
-    return make_error(ErrorCode::kNotFound,
-                      "the repository has {} complete backups named {}; see `twinblk backup list`",
-                      entries->size(), name);
+Result<std::vector<StoredBackup>> Repository::read_backups(
+    const char* directory, const std::vector<BackupEntry>& entries) const {
+  std::vector<StoredBackup> backups;
+  for (const BackupEntry& entry : entries) {
+    auto manifest = read_message<proto::BackupManifest>(entry.make_key(directory));
+    if (manifest.is_ok() || manifest.get_status().get_code() == ErrorCode::kCorruption) {
+      backups.push_back({entry, std::move(manifest)});
+    } else if (manifest.get_status().get_code() != ErrorCode::kNotFound) {
+      return manifest.get_status();
+    }
   }
-  return entries->front();
+  std::ranges::sort(backups, {}, &StoredBackup::get_instance);
+  return backups;
+}
+
+Result<BackupEntry> Repository::find_backup(std::string_view name, std::string_view id) const {
+  auto entries = list_complete_entries(name);
+  RETURN_IF_ERROR(entries);
+  std::erase_if(*entries,
+                [&](const BackupEntry& entry) { return !id.empty() && entry.snapshot_id != id; });
+  const auto backups = read_backups(kCompleteDirectory, *entries);
+  RETURN_IF_ERROR(backups);
+  std::set<std::string> snapshots;
+  for (const StoredBackup& backup : *backups) {
+    snapshots.insert(backup.entry.get_snapshot_part());
+  }
+  if (snapshots.size() != 1) {
+    return make_error(ErrorCode::kNotFound,
+                      "the repository has {} complete backups named {}; see `twinblk backup list`{}",
+                      snapshots.size(), name, snapshots.empty() ? "" : ", and pass --id");
+  }
+  return backups->back().entry;
+}
+
+Result<bool> Repository::has_object(const std::string& object_key) const {
+  const Status status = store.read_object(object_key).get_status();
+  if (status.get_code() == ErrorCode::kNotFound) {
+    return false;
+  }
+  // A corrupt one is too large to be read.
+  return status.is_ok() || status.get_code() == ErrorCode::kCorruption ? Result<bool>(true) : status;
+}
+
+// Only the password's holder can hide a backup.
+Result<bool> Repository::is_cancelled(const BackupEntry& entry) const {
+  const Status status = read_contents(entry.make_key(kCancelledDirectory)).get_status();
+  if (status.get_code() == ErrorCode::kNotFound || status.get_code() == ErrorCode::kCorruption) {
+    return false;
+  }
+  RETURN_IF_ERROR(status);
+  return true;
+}
+
+Result<bool> Repository::is_complete(const BackupEntry& entry) const {
+  Result<bool> has_manifest = has_object(entry.make_key(kCompleteDirectory));
+  if (!has_manifest.is_ok() || !*has_manifest) {
+    return has_manifest;
+  }
+  const Result<bool> is_hidden = is_cancelled(entry);
+  RETURN_IF_ERROR(is_hidden);
+  return !*is_hidden;
 }
 
 Result<std::string> Repository::read_contents(const std::string& object_key) const {

@@ -3,6 +3,7 @@
 // The objects of a repository. docs/reference/formats/backup-repository.md has the layout, and the
 // protocol between concurrent commands.
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -16,14 +17,22 @@ inline constexpr const char* kCompleteDirectory = "backups/";
 inline constexpr const char* kIncompleteDirectory = "incomplete/";
 inline constexpr const char* kCancelledDirectory = "cancelled/";
 inline constexpr const char* kDeletedDirectory = "deleted/";
+inline constexpr const char* kRetriedDirectory = "retried/";
+inline constexpr const char* kRosterDirectory = "rosters/";
 
 // A backup's name in those directories. Only backups with equal `group` share objects.
 struct BackupEntry {
   std::string name_id;
   std::string group;
+  // One half denotes the snapshot and the other the instance, so no later backup has the same keys.
   std::string snapshot_id;
 
-  bool operator==(const BackupEntry&) const = default;
+  // The inverse of make_key("").
+  static std::optional<BackupEntry> parse_name(std::string_view object_name);
+
+  auto operator<=>(const BackupEntry&) const = default;
+  // It is equal for all backups of one snapshot.
+  std::string get_snapshot_part() const { return snapshot_id.substr(0, kIdLength / 2); }
   std::string make_key(std::string_view directory) const {
     return fmt::format("{}{}-{}-{}", directory, name_id, group, snapshot_id);
   }
@@ -36,24 +45,42 @@ struct BackupEntry {
   }
 };
 
+// A backup, and what its object in kCompleteDirectory or kIncompleteDirectory holds.
+struct StoredBackup {
+  BackupEntry entry;
+  Result<proto::BackupManifest> manifest;  // Its error is kCorruption.
+
+  std::uint64_t get_instance() const { return manifest.is_ok() ? manifest->instance() : 0; }
+};
+
 // Thread-safe. The store outlives it.
 class Repository {
  public:
   Repository(ObjectStore& object_store, RepositoryKey repository_key)
       : store(object_store), key(std::move(repository_key)) {}
 
+  // With `is_for_creation`, it adds what the repository of an earlier release lacks.
   static Result<Repository> open_repository(ObjectStore& store, std::string_view password,
-                                            bool may_create);
+                                            bool may_create, bool is_for_creation = false);
 
-  // It uses the name, the volume_id and the snapshot's id and time.
+  // It uses the name, the volume_id, the snapshot's id and time, and the instance.
   BackupEntry make_entry(const proto::BackupManifest& manifest) const;
   // A non-empty `name` selects the entries of that VOLUME@SNAPSHOT.
   Result<std::vector<BackupEntry>> list_entries(const char* directory,
                                                 std::string_view name = "") const;
-  // Omits the manifests that a creation wrote after its deletion, and has not checked since.
+  // Omits the manifests that a creation wrote after its deletion.
   Result<std::vector<BackupEntry>> list_complete_entries(std::string_view name = "") const;
-  // Fails unless exactly one complete backup has `name`.
-  Result<BackupEntry> find_backup(std::string_view name) const;
+  // Omits the entries that no longer exist. The result is sorted by instance.
+  Result<std::vector<StoredBackup>> read_backups(const char* directory,
+                                                 const std::vector<BackupEntry>& entries) const;
+  // Returns the highest instance. Fails unless the complete backups with `name` are of exactly one
+  // snapshot. A non-empty `id` selects the one with that BackupEntry::snapshot_id.
+  Result<BackupEntry> find_backup(std::string_view name, std::string_view id = "") const;
+
+  // These read the objects, and use no listing.
+  Result<bool> has_object(const std::string& object_key) const;
+  Result<bool> is_cancelled(const BackupEntry& entry) const;
+  Result<bool> is_complete(const BackupEntry& entry) const;
 
   // Fails with kNotFound or kCorruption, and names the object.
   Result<std::string> read_contents(const std::string& object_key) const;

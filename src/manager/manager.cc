@@ -14,6 +14,7 @@
 #include "manager/images/image_creation.h"
 #include "manager/images/snapshot_references.h"
 #include "manager/keys/key_commands.h"
+#include "manager/keys/key_states.h"
 #include "manager/keys/master_keys.h"
 #include "manager/nodes/connection_maintainer.h"
 #include "manager/nodes/drive_commands.h"
@@ -70,8 +71,13 @@ class ActiveManager final : public Manager {
         placement_(stripe::start_group_controller(
             context_.loop, context_.store, context_.rpc_client, *rpc_server_,
             [this] { return make_inventory(context_.cache); }, options.placement)),
-        services_{context_, *placement_, options.get_unix_time_ms} {
-    context_.cache.set_revocation_observer(options.on_revocations);
+        services_{context_, *placement_, options.get_unix_time_ms},
+        has_stored_revocations_(options.has_stored_revocations) {
+    context_.cache.set_revocation_observer(
+        [this, observer = options.on_revocations](proto::RevocationRecord record) {
+          record.set_cluster_id(context_.store.get_history().generation.cluster_id());
+          observer(std::move(record));
+        });
     if (options.master_key_source) {
       context_.master_keys =
           &master_keys_.emplace(loop, options.master_key_source, options.node_name);
@@ -83,6 +89,7 @@ class ActiveManager final : public Manager {
     control_service_.register_methods(*rpc_server_);
     restorer_.register_methods(*rpc_server_);
     register_visibility_method(context_, *rpc_server_);
+    register_key_state_method(context_, *rpc_server_);
     rpc_server_->report_certificate_lifetime(network);
     rpc_server_->start(std::move(listener));
     registration_ = register_in_each_generation(options);
@@ -95,6 +102,11 @@ class ActiveManager final : public Manager {
   // The server's handlers use the placement controller, which needs the server to be constructed.
   ~ActiveManager() override { rpc_server_.reset(); }
 
+  Future<Status> synchronize_revocations(bool accepts_stale, Duration timeout) override {
+    return accepts_stale && (has_stored_revocations_ || context_.cache.is_loaded())
+               ? Future<Status>::make_ready()
+               : load_current_revocations(services_, timeout);
+  }
   Future<Result<api::CommandBinding>> bind_command(api::BindCommandRequest request,
                                                    Duration timeout) override {
     if (request.is_restore()) {
@@ -338,6 +350,7 @@ class ActiveManager final : public Manager {
   std::unique_ptr<stripe::GroupController> placement_;
   std::optional<VolumeRoots> volume_roots_;
   AdminServices services_;
+  bool has_stored_revocations_;
   std::optional<RootMaintenance> root_maintenance_;
   Future<> reference_maintenance_;
   Converter converter_{services_};

@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
-#include <set>
 #include <string>
 
 #include "base/future.h"
@@ -16,6 +15,7 @@
 #include "metadata/metadata_store.h"
 #include "proto/admin.pb.h"
 #include "proto/admin_backup.pb.h"
+#include "proto/security.pb.h"
 
 namespace twinblk {
 
@@ -33,8 +33,9 @@ struct ManagerOptions {
   std::shared_ptr<MasterKeySource> master_key_source;
   // The wall clock, for times that are displayed. The default keeps simulations deterministic.
   std::function<std::int64_t()> get_unix_time_ms = [] { return 1; };
-  // Called with the revoked names whenever their record is loaded.
-  std::function<void(std::set<std::string>)> on_revocations = [](const std::set<std::string>&) {};
+  // Called whenever the record is loaded, also if it is absent or older than an earlier one.
+  std::function<void(proto::RevocationRecord)> on_revocations = [](const auto&) {};
+  bool has_stored_revocations = false;  // The process has applied those of its previous run.
 };
 
 // A stateless manager: it answers the nodes' control messages and performs the operator's commands.
@@ -47,6 +48,10 @@ struct ManagerOptions {
 class Manager {
  public:
   virtual ~Manager() = default;
+
+  // Completes once on_revocations has received every revocation that preceded the call. With
+  // `accepts_stale`, any earlier record suffices, so that queries work without etcd.
+  virtual Future<Status> synchronize_revocations(bool accepts_stale, Duration timeout) = 0;
 
   virtual Future<Result<admin::v1::CommandBinding>> bind_command(
       admin::v1::BindCommandRequest request, Duration timeout) = 0;

@@ -81,6 +81,9 @@ Status Operation::make_superseded_error(std::string_view change) const {
 
 Future<Status> Operation::wait_before_retry(Status error) {
   is_first_attempt_ = false;
+  if (needs_other_manager) {
+    co_return error;
+  }
   if (error.get_code() == ErrorCode::kUnavailable) {
     const TimePoint now = context.loop.get_time();
     first_outage_time_ = first_outage_time_.value_or(now);

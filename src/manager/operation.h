@@ -83,6 +83,8 @@ class Operation {
   // A restore waits for this storage node, so its replica can stand in for the others.
   std::string undrained_node;
   bool has_set_draining = false;
+  // Only this manager cannot perform the command, so its kUnavailable is returned at once.
+  bool needs_other_manager = false;
 
  private:
   bool is_first_attempt_ = true;

@@ -14,7 +14,9 @@ struct BackupArguments {
   std::string name;
   std::string repository_url;
   std::string password_path;
-  bool may_create_repository = false;
+  std::string id;
+  bool is_creation = false;
+  bool needs_existing_repository = false;
   bool is_full = false;
   StagingOptions target;  // A creation uses only the host.
 };
@@ -26,6 +28,13 @@ Result<std::string> parse_backup_name(std::string_view text) {
     return make_error(ErrorCode::kInvalidArgument, "expected VOLUME@SNAPSHOT");
   }
   return parse_api_name(text);
+}
+
+// A damaged backup is listed by its object's key.
+Result<std::string> parse_listed_name(std::string_view text) {
+  const bool is_key = text.starts_with(backup::kCompleteDirectory) ||
+                      text.starts_with(backup::kIncompleteDirectory);
+  return is_key ? Result<std::string>(std::string(text)) : parse_backup_name(text);
 }
 
 // Returns the contents without a byte-order mark and final line endings.
@@ -79,10 +88,11 @@ Status print_backup_list(const Invocation& invocation, const Repository& reposit
   for (const backup::BackupListing& listing : *listings) {
     values.push_back(convert_to_json(listing.manifest));
     values.back()["state"] = listing.state;
+    values.back()["id"] = listing.id;
   }
   return print_result(
       invocation, values,
-      format_table(values, {"name", "state", "snapshot_time", "size_bytes", "data_bytes"}));
+      format_table(values, {"name", "state", "snapshot_time", "size_bytes", "data_bytes", "id"}));
 }
 
 Status run_verification(const Invocation& invocation, const Repository& repository,
@@ -92,7 +102,7 @@ Status run_verification(const Invocation& invocation, const Repository& reposito
   if (!report->problems.empty()) {
     return make_error(
         ErrorCode::kCorruption,
-        "{}\nRecover these objects, or delete these backups and make the next with --full",
+        "{}\nRecover these objects, or repeat `backup create` with --full for each of these backups whose snapshot exists, and delete the others",
         fmt::join(report->problems, "\n"));
   }
   const Json value{{"backup_count", report->backup_count},
@@ -103,7 +113,7 @@ Status run_verification(const Invocation& invocation, const Repository& reposito
 Status run_backup_deletion(const Invocation& invocation, const Repository& repository,
                            BackupArguments& arguments) {
   std::optional<ProgressLine> progress("deleting " + arguments.name);
-  const auto report = delete_backup(repository, arguments.name);
+  const auto report = delete_backup(repository, arguments.name, arguments.id);
   progress.reset();
   RETURN_IF_ERROR(report);
   return print_result(
@@ -122,7 +132,9 @@ Status run_restore(const Invocation& invocation, const Repository& repository,
                    BackupArguments& arguments) {
   const auto session = open_transfer_session(invocation);
   RETURN_IF_ERROR(session);
-  const auto copied_bytes = restore_backup(**session, repository, arguments.name, arguments.target,
+  const Result<backup::BackupEntry> entry = repository.find_backup(arguments.name, arguments.id);
+  RETURN_IF_ERROR(entry);
+  const auto copied_bytes = restore_backup(**session, repository, *entry, arguments.target,
                                            show_progress("restoring " + arguments.name));
   RETURN_IF_ERROR(copied_bytes);
   const admin::v1::CreateVolumeRequest& volume = arguments.target.volume;
@@ -142,7 +154,7 @@ Status run_with_repository(BackupAction action, const std::shared_ptr<BackupArgu
       arguments->repository_url, std::chrono::steady_clock::now() + invocation.timeout);
   RETURN_IF_ERROR(store);
   const auto repository =
-      Repository::open_repository(**store, *password, arguments->may_create_repository);
+      Repository::open_repository(**store, *password, arguments->is_creation && !arguments->needs_existing_repository, arguments->is_creation);
   RETURN_IF_ERROR(repository);
   return action(invocation, *repository, *arguments);
 }
@@ -173,6 +185,11 @@ BackupCommand add_backup_command(Command group, CommandSpecification specificati
           *arguments};
 }
 
+void add_id_option(const BackupCommand& command) {
+  command.command.add_text({"--id", "ID", "Selects one of several backups with that name"},
+                           command.arguments.id);
+}
+
 }  // namespace
 
 void add_backup_commands(Command root) {
@@ -185,8 +202,10 @@ void add_backup_commands(Command root) {
        "backup create vm1@monday"},
       run_creation);
   create.name.set_required();
-  create.arguments.may_create_repository = true;
-  create.command.add_flag("--full", "Store all data, and share none with earlier backups",
+  create.arguments.is_creation = true;
+  create.command.add_flag("--no-create", "Fail if no repository exists, as on an unmounted share",
+                          create.arguments.needs_existing_repository);
+  create.command.add_flag("--full", "Store all data again, and share none with earlier backups",
                           create.arguments.is_full);
   add_host_option(create.command, create.arguments.target.host);
 
@@ -196,10 +215,11 @@ void add_backup_commands(Command root) {
   add_backup_command(group,
                      {"verify", "Read and authenticate all backups, or one", "backup verify"},
                      run_verification);
-  add_backup_command(
+  const BackupCommand deletion = add_backup_command(
       group, {"delete", "Delete a backup; all others stay complete", "backup delete vm1@monday"},
-      run_backup_deletion)
-      .name.set_required();
+      run_backup_deletion, parse_listed_name);
+  deletion.name.set_required();
+  add_id_option(deletion);
 
   const BackupCommand restore =
       add_backup_command(group,
@@ -207,6 +227,7 @@ void add_backup_commands(Command root) {
                           "backup restore vm1@monday --to vm2 --iops 3000"},
                          run_restore);
   restore.name.set_required();
+  add_id_option(restore);
   restore.command
       .add_value({"--to", "NAME", "The new volume"}, parse_api_name,
                  *restore.arguments.target.volume.mutable_name())

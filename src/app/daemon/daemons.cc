@@ -30,7 +30,7 @@
 #include "io/file_descriptor.h"
 #include "io/loop/reactor.h"
 #include "io/machine.h"
-#include "io/tls/peer_revocations.h"
+#include "io/tls/trust_follower.h"
 #include "manager/api/admin_server.h"
 #include "manager/etcd/etcd_store.h"
 #include "manager/manager.h"
@@ -75,6 +75,7 @@ class ShardedNode {
   static Result<ShardedNode> open(ShardedNodeConfig config, DeviceRole role) {
     prepare_process(config.name, config.log_level);
     start_log_thread();
+    start_detached_thread(std::bind_front(follow_peer_trust, config.tls));
     // A new process closes its inherited descriptors, which can block for a hung device's file.
     if (role == DeviceRole::kCache) {
       start_detached_thread(vhost_user::supervise_connection_holder);
@@ -168,7 +169,8 @@ class ShardedNode {
   std::vector<NodeDevice> devices_;
   FileDescriptor state_lock_;
   std::uint64_t incarnation_ = 0;
-  std::int64_t revocation_revision_ = load_revocations(config_.state_directory);
+  std::int64_t revocation_revision_ =
+      load_revocations(config_.state_directory).value_or(proto::RevocationRecord()).revision();
 };
 
 // Never completes, so that the calling coroutine keeps its objects alive until it is destroyed.
@@ -415,6 +417,7 @@ Future<Status> serve_manager(const ManagerConfig& config, MetricsServer& metrics
   CO_RETURN_IF_ERROR(network);
   const auto store = create_etcd_store(loop, {.members = config.etcd_members, .tls = node.tls});
   CO_RETURN_IF_ERROR(store);
+  const auto revocations = load_revocations(config.state_directory);
   const ManagerOptions options{
       .node_name = node.name,
       .rack = node.rack,
@@ -428,7 +431,8 @@ Future<Status> serve_manager(const ManagerConfig& config, MetricsServer& metrics
             return std::chrono::system_clock::now().time_since_epoch() /
                    std::chrono::milliseconds(1);
           },
-      .on_revocations = set_revoked_names};
+      .on_revocations = make_revocation_observer(config.state_directory, revocations),
+      .has_stored_revocations = revocations.has_value()};
   const auto manager = start_manager(loop, **network, **store, options);
   CO_RETURN_IF_ERROR(manager);
   const auto admin_server = start_admin_server(
@@ -483,6 +487,7 @@ Status run_storage_daemon(const StorageConfig& config) {
 Status run_manager_daemon(const ManagerConfig& config) {
   prepare_process(config.node.name, config.node.log_level);
   start_log_thread(/*should_reserve_space=*/true);
+  start_detached_thread(std::bind_front(follow_peer_trust, config.node.tls));
   MetricsServer metrics(1, kManagerScrapeTimeout);
   return run_shard_threads(
       1, {}, make_metrics_starter(metrics, config.node),

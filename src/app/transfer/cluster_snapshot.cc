@@ -29,8 +29,9 @@ class ClusterSnapshot final : public backup::SnapshotSource {
         description_(describe_snapshot(snapshot)),
         client_(session, request) {}
 
-  // After a failure here, the transfer ends with the snapshot.
+  // After a failure here, the transfer expires.
   ~ClusterSnapshot() override {
+    client_.stop_renewals();
     api::CloseTransferRequest request;
     request.set_id(id_);
     std::ignore = session_.call_manager<api::CloseTransferResponse>(request);

@@ -1,5 +1,6 @@
 #include "app/transfer/disk_image.h"
 
+#include <absl/strings/str_replace.h>
 #include <fcntl.h>
 #include <libnbd.h>
 #include <spawn.h>
@@ -8,8 +9,8 @@
 
 #include <array>
 #include <filesystem>
-#include <nlohmann/json.hpp>
 
+#include "app/transfer/qcow2_check.h"
 #include "io/file_descriptor.h"
 
 namespace twinblk {
@@ -74,12 +75,11 @@ class Qcow2Image final : public DiskImage {
 
   Status start_server(bool is_writable) {
     const char* protocol = std::filesystem::is_block_file(path_) ? "host_device" : "file";
-    const nlohmann::json options{{"driver", "qcow2"},
-                                 {"backing", nullptr},
-                                 {"file", {{"driver", protocol}, {"filename", path_}}}};
-    std::vector<std::string> arguments{"qemu-nbd", "--format=qcow2",
-                                       is_writable ? "--cache=writeback" : "--read-only",
-                                       "json:" + options.dump()};
+    // Unlike JSON, this syntax accepts a path that is not UTF-8. An empty `backing` opens none.
+    std::vector<std::string> arguments{
+        "qemu-nbd", "--image-opts", is_writable ? "--cache=writeback" : "--read-only",
+        fmt::format("driver=qcow2,backing=,file.driver={},file.filename={}", protocol,
+                    absl::StrReplaceAll(path_, {{",", ",,"}}))};
     RETURN_IF_ERROR(
         check_result(nbd_add_meta_context(handle_.get(), LIBNBD_CONTEXT_BASE_ALLOCATION)));
     if (nbd_connect_systemd_socket_activation(handle_.get(),
@@ -140,6 +140,29 @@ bool is_qcow2(const std::string& path, std::string_view format) {
   return format.empty() ? path.ends_with(".qcow2") : format == "qcow2";
 }
 
+// Returns null unless the file's bytes are an encoding of a disk other than qcow2.
+const char* find_container_format(std::string_view header) {
+  using namespace std::string_view_literals;
+  constexpr std::array<std::pair<std::string_view, const char*>, 10> kSignatures{{
+      {"KDMV", "VMDK"},
+      {"# Disk DescriptorFile", "VMDK"},
+      {"vhdxfile", "VHDX"},
+      {"conectix", "VHD"},
+      {"<<< Oracle VM VirtualBox", "VDI"},
+      {"<<< QEMU VM Virtual Disk", "VDI"},
+      {"\x1f\x8b\x08", "gzip"},
+      {"\3757zXZ\0"sv, "xz"},
+      {"\x28\xb5\x2f\xfd", "zstd"},
+      {"BZh91AY&SY", "bzip2"},
+  }};
+  for (const auto& [signature, name] : kSignatures) {
+    if (header.starts_with(signature)) {
+      return name;
+    }
+  }
+  return nullptr;
+}
+
 // QEMU would open the file that such an image names, with this command's permissions.
 Status check_header(RawImage& file, const std::string& path, std::string_view format) {
   constexpr std::size_t kVersionByte = 7;
@@ -152,6 +175,12 @@ Status check_header(RawImage& file, const std::string& path, std::string_view fo
   if (header.starts_with("QFI\xfb") != is_qcow2(path, format) && format != "raw") {
     return make_error(ErrorCode::kInvalidArgument, "{} {} a qcow2 header; pass its --format", path,
                       is_qcow2(path, format) ? "lacks" : "has");
+  }
+  if (const char* name = find_container_format(header); name != nullptr && format.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} has a {} header; convert it to raw or qcow2, or pass --format raw to "
+                      "import its bytes as they are",
+                      path, name);
   }
   if (is_qcow2(path, format) && (header.substr(kBackingFileField, 8) != std::string(8, '\0') ||
                                  (header[kVersionByte] != 2 &&
@@ -205,6 +234,7 @@ Result<std::unique_ptr<DiskImage>> open_disk_image(const std::string& path,
   if (!is_qcow2(path, format)) {
     return file;
   }
+  RETURN_IF_ERROR(check_qcow2_extents(*file, path));
   auto image = std::make_unique<Qcow2Image>(path);
   RETURN_IF_ERROR(image->start_server(/*is_writable=*/false));
   return image;

@@ -1,5 +1,6 @@
 #include "app/transfer/transfer_client.h"
 
+#include <condition_variable>
 #include <cstring>
 #include <future>
 #include <thread>
@@ -14,6 +15,12 @@ namespace twinblk {
 namespace {
 
 constexpr std::size_t kNetworkThreadCount = 2;
+constexpr Duration kRenewalInterval = std::chrono::seconds(10);
+constexpr Duration kStallCheckInterval = std::chrono::seconds(1);
+constexpr Duration kMaxStallTimeout = std::chrono::hours(1);
+// A restart or an ended export fails fewer requests in a row.
+constexpr int kMaxHostFailureCount = 6;
+constexpr int kMaxAvoidedHostCount = 64;
 constexpr CallOptions kCallOptions{.timeout = std::chrono::seconds(5),
                                    .channel = Channel::kBulk,
                                    .waits_while_peer_answers = true};
@@ -47,20 +54,31 @@ class TransferClient::NetworkThread {
 
   template <typename Request>
   Result<Buffer> call_host(const Endpoint& endpoint, const Request& request, const Buffer& payload,
-                           Duration timeout) {
+                           Duration timeout, const std::function<bool()>& is_stalled) {
     const auto result = std::make_shared<std::promise<Result<Buffer>>>();
     loop_->post([&, result] {
       auto call = client_->call<proto::TransferResponse>(
           endpoint, request, kCallOptions, payload.is_empty() ? BufferList() : BufferList{payload});
-      tasks_->add_task(forward_result(limit_duration(*loop_, timeout, std::move(call)), result));
+      tasks_->add_task(forward_result(limit_duration(*loop_, timeout, std::move(call)), is_stalled, result));
     });
     return result->get_future().get();
   }
 
  private:
-  static Future<> forward_result(Future<Result<Message<proto::TransferResponse>>> call,
-                                 std::shared_ptr<std::promise<Result<Buffer>>> result) {
-    const auto response = co_await call;
+  // A host that has lost the storage nodes still answers pings.
+  Future<> forward_result(Future<Result<Message<proto::TransferResponse>>> call,
+                          std::function<bool()> is_stalled,
+                          std::shared_ptr<std::promise<Result<Buffer>>> result) {
+    while (!call.is_ready()) {
+      if (is_stalled()) {
+        call = {};
+        result->set_value(Status(ErrorCode::kTimeout, "it completes no request"));
+        co_return;
+      }
+      Future<> timer = loop_->sleep_for(kStallCheckInterval);
+      co_await wait_for_any(call, timer);
+    }
+    const auto response = call.take_value();
     result->set_value(response.is_ok() ? Result<Buffer>(concatenate_buffers(response->payload))
                                        : response.get_status());
   }
@@ -106,7 +124,29 @@ Status TransferClient::update_route() {
   const auto response = session_.call_manager<admin::v1::OpenTransferResponse>(request_);
   RETURN_IF_ERROR(response);
   route_ = std::make_shared<admin::v1::OpenTransferResponse>(*response);
+  if (!renewal_thread_.joinable() && !is_staging_name(request_.name())) {
+    renewal_thread_ = std::jthread(std::bind_front(&TransferClient::renew_periodically, this));
+  }
   return {};
+}
+
+void TransferClient::renew_periodically(const std::stop_token& stop_token) {
+  std::condition_variable_any never_notified;
+  std::unique_lock lock(mutex_);
+  while (!never_notified.wait_for(lock, stop_token, kRenewalInterval,
+                                  [&] { return stop_token.stop_requested(); })) {
+    admin::v1::OpenTransferRequest request = request_;
+    request.set_host(route_->host());
+    lock.unlock();
+    // If the transfer expires after all, the next request opens another.
+    std::ignore = session_.call_manager<admin::v1::OpenTransferResponse>(request, kRenewalInterval);
+    lock.lock();
+  }
+}
+
+bool TransferClient::is_stalled(TimePoint start_time) const {
+  return std::chrono::steady_clock::now() >
+         std::max(start_time, progress_time_.load()) + stall_timeout_.load();
 }
 
 Result<std::uint64_t> TransferClient::open_transfer(std::uint64_t cursor) {
@@ -116,13 +156,27 @@ Result<std::uint64_t> TransferClient::open_transfer(std::uint64_t cursor) {
   return route_->cursor();
 }
 
-Result<TransferClient::Route> TransferClient::get_route(const Route& failed_route) {
+void TransferClient::avoid_host(const std::string& host) {
+  auto& hosts = *request_.mutable_avoided_hosts();
+  if (hosts.size() == kMaxAvoidedHostCount) {
+    hosts.erase(hosts.begin());
+  }
+  request_.add_avoided_hosts(host);
+  if (is_stalled(TimePoint())) {
+    stall_timeout_ = std::min(2 * stall_timeout_.load(), kMaxStallTimeout);
+  }
+}
+
+Result<TransferClient::Route> TransferClient::get_route(const Route& failed_route, bool is_host_suspect) {
   const std::lock_guard lock(mutex_);
   if (session_.get_remaining_time() <= Duration::zero()) {
     return make_error(ErrorCode::kTimeout,
                       "the transfer of {} exceeds --timeout; repeat the command", request_.name());
   }
   if (route_ == failed_route) {
+    if (failed_route != nullptr && is_host_suspect) {
+      avoid_host(failed_route->host());
+    }
     RETURN_IF_ERROR(update_route());
   }
   return route_;
@@ -132,20 +186,22 @@ Result<TransferClient::Route> TransferClient::get_route(const Route& failed_rout
 template <typename Request>
 Result<Buffer> TransferClient::call_host(Request request, const Buffer& payload) {
   Backoff backoff(std::chrono::milliseconds(20), std::chrono::seconds(1));
-  Result<Route> route = get_route(nullptr);
+  Result<Route> route = get_route(nullptr, /*is_host_suspect=*/false);
   RETURN_IF_ERROR(route);
-  while (true) {
+  for (int failure_count = 1;; ++failure_count) {
+    const TimePoint start_time = std::chrono::steady_clock::now();
     const Endpoint endpoint{(*route)->host(), (*route)->address()};
     request.mutable_selection()->set_export_instance((*route)->export_instance());
     Result<Buffer> result = threads_[call_count_++ % threads_.size()]->call_host(
-        endpoint, request, payload, session_.get_remaining_time());
+        endpoint, request, payload, session_.get_remaining_time(), [&] { return is_stalled(start_time); });
     const ErrorCode code = result.get_status().get_code();
     if (code != ErrorCode::kUnavailable && code != ErrorCode::kTimeout &&
         code != ErrorCode::kFenced) {
+      progress_time_ = std::chrono::steady_clock::now();
       return result;
     }
     std::this_thread::sleep_for(backoff.take_delay());
-    route = get_route(*route);
+    route = get_route(*route, code == ErrorCode::kTimeout || failure_count >= kMaxHostFailureCount);
     if (!route.is_ok()) {
       return make_error(route.get_status().get_code(), "{} (host {}: {})", route.get_status(),
                         endpoint.name, result.get_status());

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <memory>
 #include <mutex>
+#include <thread>
 #include <vector>
 
 #include "app/daemon/config/config.h"
@@ -20,11 +22,11 @@ class TransferSession {
         deadline_(std::chrono::steady_clock::now() + timeout) {}
 
   template <typename Response, typename Request>
-  Result<Response> call_manager(const Request& request) {
+  Result<Response> call_manager(const Request& request, Duration max_timeout = Duration::max()) {
     // The minimum lets a command that has timed out release what it holds.
     constexpr Duration kMinTimeout = std::chrono::seconds(2);
     const std::lock_guard lock(mutex_);
-    return client_.call<Response>(request, std::max(get_remaining_time(), kMinTimeout));
+    return client_.call<Response>(request, std::clamp(get_remaining_time(), kMinTimeout, max_timeout));
   }
   Duration get_remaining_time() const { return deadline_ - std::chrono::steady_clock::now(); }
   const TlsOptions& get_tls() const { return tls_; }
@@ -37,7 +39,7 @@ class TransferSession {
 };
 
 // Reads a snapshot or writes a staging volume through a host, and moves to another if that one
-// fails. Its calls block, and may come from several threads. Each copies at most
+// fails or stalls. Its calls block, and may come from several threads. Each copies at most
 // backup::kMaxPackBytes.
 class TransferClient {
  public:
@@ -46,6 +48,8 @@ class TransferClient {
 
   // Stores `cursor` unless it is lower, and returns the stored value. Other calls open on demand.
   Result<std::uint64_t> open_transfer(std::uint64_t cursor = 0);
+  // A snapshot's transfer is renewed from its first use until this call or the destructor.
+  void stop_renewals() { renewal_thread_ = {}; }
   Result<Buffer> read_extents(const std::vector<backup::VolumeExtent>& extents);
   // It omits blocks of zeroes, so those must not have been written with other data.
   Status write_extents(const std::vector<backup::DataExtent>& extents);
@@ -55,7 +59,11 @@ class TransferClient {
   using Route = std::shared_ptr<const admin::v1::OpenTransferResponse>;
 
   Status update_route();
-  Result<Route> get_route(const Route& failed_route);
+  void avoid_host(const std::string& host);
+  Result<Route> get_route(const Route& failed_route, bool is_host_suspect);
+  void renew_periodically(const std::stop_token& stop_token);
+  // True if no request has completed for the stall timeout since `start_time`.
+  bool is_stalled(TimePoint start_time) const;
   template <typename Request>
   Result<Buffer> call_host(Request request, const Buffer& payload);
 
@@ -65,6 +73,10 @@ class TransferClient {
   Route route_;
   std::vector<std::unique_ptr<NetworkThread>> threads_;
   std::atomic<std::size_t> call_count_ = 0;
+  std::atomic<TimePoint> progress_time_{};
+  // It doubles at each stall, so a volume that is merely slow completes a request in the end.
+  std::atomic<Duration> stall_timeout_{std::chrono::seconds(15)};
+  std::jthread renewal_thread_;
 };
 
 // Splits `extent` at the blocks that are wholly zeroes, and drops those.

@@ -55,12 +55,10 @@ Status import_image(TransferSession& session, DiskImage& image, StagingOptions& 
 }
 
 Result<std::uint64_t> restore_backup(TransferSession& session, const backup::Repository& repository,
-                                     const std::string& name, StagingOptions& options,
+                                     const backup::BackupEntry& entry, StagingOptions& options,
                                      const backup::ProgressCallback& report_progress) {
-  const Result<backup::BackupEntry> entry = repository.find_backup(name);
-  RETURN_IF_ERROR(entry);
   const auto manifest =
-      repository.read_message<proto::BackupManifest>(entry->make_key(backup::kCompleteDirectory));
+      repository.read_message<proto::BackupManifest>(entry.make_key(backup::kCompleteDirectory));
   RETURN_IF_ERROR(manifest);
   options.volume.set_size_bytes(manifest->size_bytes());
   options.resume_key = manifest->SerializeAsString();

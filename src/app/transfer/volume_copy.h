@@ -12,7 +12,7 @@ Status import_image(TransferSession& session, DiskImage& image, StagingOptions& 
                     const backup::ProgressCallback& report_progress);
 // Returns the size of the data that this call copied.
 Result<std::uint64_t> restore_backup(TransferSession& session, const backup::Repository& repository,
-                                     const std::string& name, StagingOptions& options,
+                                     const backup::BackupEntry& entry, StagingOptions& options,
                                      const backup::ProgressCallback& report_progress);
 Status export_snapshot(backup::SnapshotSource& snapshot, DiskImage& image,
                        const backup::ProgressCallback& report_progress);

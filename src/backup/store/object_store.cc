@@ -1,6 +1,11 @@
 #include "backup/store/object_store.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <cstdio>
 #include <filesystem>
+#include <mutex>
 #include <random>
 
 #include "io/file_descriptor.h"
@@ -16,18 +21,80 @@ Status create_durable_directory(const fs::path& path) {
   if (fs::is_directory(path, error)) {
     return {};
   }
-  RETURN_IF_ERROR(create_durable_directory(path.parent_path()));
   fs::create_directory(path, error);
   return error ? make_file_error("create", path.native(), error.value())
                : sync_parent_directory(path);
 }
 
+// The root may be on a share. Without that share its path denotes nothing or another directory,
+// where an object would be neither stored nor proven absent.
 class DirectoryStore final : public ObjectStore {
  public:
-  DirectoryStore(fs::path root, TimePoint deadline) : root_(std::move(root)), deadline_(deadline) {}
+  DirectoryStore(const fs::path& root, TimePoint deadline)
+      : root_((root / "").parent_path()), deadline_(deadline) {}
 
   Result<std::string> read_object(const std::string& key) override {
+    return run_in_root([&] { return read_file(key); });
+  }
+
+  Status write_object(const std::string& key, std::string_view contents,
+                      ExistingFile existing_object) override {
+    return run_in_root([&] { return write_file(key, contents, existing_object); });
+  }
+
+  Status delete_object(const std::string& key) override {
+    return run_in_root([&] { return delete_file(key); });
+  }
+
+  Result<std::vector<std::string>> list_objects(const std::string& directory) override {
+    return run_in_root([&] { return list_files(directory); });
+  }
+
+ private:
+  template <typename Function>
+  std::invoke_result_t<Function> run_in_root(Function operation) {
     RETURN_IF_ERROR(check_deadline());
+    RETURN_IF_ERROR(check_root());
+    auto result = operation();
+    RETURN_IF_ERROR(check_root());
+    return result;
+  }
+
+  // Fails unless the path denotes the directory that it denoted first.
+  Status check_root() {
+    const std::lock_guard lock(mutex_);
+    if (!root_descriptor_.is_valid()) {
+      root_descriptor_ = FileDescriptor(open(root_.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+      return {};
+    }
+    struct stat opened{};
+    struct stat named{};
+    if (fstat(root_descriptor_.get(), &opened) != 0 || stat(root_.c_str(), &named) != 0 ||
+        opened.st_dev != named.st_dev || opened.st_ino != named.st_ino) {
+      return make_error(ErrorCode::kIoError,
+                        "{} was unmounted or replaced during the command; mount it, and repeat the "
+                        "command",
+                        root_.native());
+    }
+    return {};
+  }
+
+  Status create_directories(const std::string& key) {
+    std::error_code error;
+    if (!fs::is_directory(root_.parent_path(), error)) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the repository's parent directory {} does not exist; mount or create it",
+                        root_.parent_path().native());
+    }
+    fs::path directory = root_;
+    for (const fs::path& component : fs::path(key)) {
+      RETURN_IF_ERROR(create_durable_directory(directory));
+      directory /= component;
+    }
+    return {};
+  }
+
+  Result<std::string> read_file(const std::string& key) const {
     std::error_code error;
     if (fs::file_size(root_ / key, error) > kMaxObjectBytes && !error) {
       return make_error(ErrorCode::kCorruption, "object {} exceeds {} bytes", key, kMaxObjectBytes);
@@ -35,26 +102,23 @@ class DirectoryStore final : public ObjectStore {
     return read_whole_file(root_ / key);
   }
 
-  Status write_object(const std::string& key, std::string_view contents,
-                      ExistingFile existing_object) override {
-    RETURN_IF_ERROR(check_deadline());
+  Status write_file(const std::string& key, std::string_view contents,
+                    ExistingFile existing_object) {
     const fs::path path = root_ / key;
-    RETURN_IF_ERROR(create_durable_directory(path.parent_path()));
-    if (existing_object == ExistingFile::kReplace) {
-      return replace_file(path, contents);
-    }
-    // NFS has no RENAME_NOREPLACE.
+    RETURN_IF_ERROR(create_directories(key));
+    // Concurrent commands may write the same object.
     const std::string temporary_path =
         fmt::format("{}.{:x}", path.native(), std::random_device()());
     RETURN_IF_ERROR(replace_file(temporary_path, contents));
-    const int error_number = link(temporary_path.c_str(), path.c_str()) == 0 ? 0 : errno;
+    // NFS has no RENAME_NOREPLACE.
+    const auto publish_file = existing_object == ExistingFile::kReplace ? rename : link;
+    const int error_number = publish_file(temporary_path.c_str(), path.c_str()) == 0 ? 0 : errno;
     unlink(temporary_path.c_str());
     return error_number == 0 ? sync_parent_directory(path)
                              : make_file_error("create", path.native(), error_number);
   }
 
-  Status delete_object(const std::string& key) override {
-    RETURN_IF_ERROR(check_deadline());
+  Status delete_file(const std::string& key) const {
     const fs::path path = root_ / key;
     if (unlink(path.c_str()) == 0) {
       return sync_parent_directory(path);
@@ -62,8 +126,7 @@ class DirectoryStore final : public ObjectStore {
     return errno == ENOENT ? Status() : make_file_error("delete", path.native());
   }
 
-  Result<std::vector<std::string>> list_objects(const std::string& directory) override {
-    RETURN_IF_ERROR(check_deadline());
+  Result<std::vector<std::string>> list_files(const std::string& directory) const {
     std::vector<std::string> names;
     std::error_code error;
     for (fs::directory_iterator entry(root_ / directory, error), end; entry != end;
@@ -76,7 +139,6 @@ class DirectoryStore final : public ObjectStore {
     return names;
   }
 
- private:
   Status check_deadline() const {
     if (std::chrono::steady_clock::now() >= deadline_) {
       return {ErrorCode::kTimeout, "the command exceeds --timeout; repeat it"};
@@ -86,6 +148,8 @@ class DirectoryStore final : public ObjectStore {
 
   fs::path root_;
   TimePoint deadline_;
+  std::mutex mutex_;  // Guards the next one.
+  FileDescriptor root_descriptor_;
 };
 
 }  // namespace

@@ -22,13 +22,17 @@ class ObjectStore {
 
   // Fails with kNotFound if it does not exist.
   virtual Result<std::string> read_object(const std::string& key) = 0;
-  // Fails with kAlreadyExists if it exists and is to be kept.
+  // Fails with kAlreadyExists if it exists and is to be kept, and with kNoSpace if the store is full.
   virtual Status write_object(const std::string& key, std::string_view contents,
                               ExistingFile existing_object) = 0;
   // Succeeds if it does not exist.
   virtual Status delete_object(const std::string& key) = 0;
-  // `directory` ends with a slash, and has no subdirectories. The results omit it.
+  // `directory` ends with a slash, and has no subdirectories. The results omit it. An overloaded
+  // server may omit objects, so only read_object() shows that one does not exist.
   virtual Result<std::vector<std::string>> list_objects(const std::string& directory) = 0;
+  // How many writes were sent without a definite answer. Each may take effect at any later time,
+  // even if its call was retried and has succeeded. So may a deletion.
+  virtual std::uint64_t count_unanswered_writes() const { return 0; }
 };
 
 // `url` is file:///PATH or s3://BUCKET[/PREFIX]. Calls after `deadline` fail with kTimeout.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cstdlib>
 #include <pugixml.hpp>
 #include <thread>
@@ -14,7 +15,8 @@ namespace twinblk::backup {
 namespace {
 
 constexpr int kMaxAttemptCount = 10;
-constexpr Duration kRequestTimeout = std::chrono::seconds(120);
+// It doubles at each expiry, because buffers on the path hide the progress of a slow upload.
+constexpr Duration kInitialStallTimeout = std::chrono::seconds(60);
 
 std::string get_variable(const char* name, const std::string& default_value = "") {
   const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
@@ -35,7 +37,9 @@ Status convert_response(const HttpRequest& request, const HttpResponse& response
     code = ErrorCode::kNotFound;
   } else if (status_code == 412) {
     code = ErrorCode::kAlreadyExists;
-  } else if (status_code >= 500 || status_code == 408 || status_code == 409 || status_code == 429 ||
+  } else if (status_code == 507 || name.ends_with("QuotaExceeded")) {
+    code = ErrorCode::kNoSpace;
+  } else if ((status_code >= 500 && status_code != 501) || status_code == 408 || status_code == 409 || status_code == 429 ||
              name == "RequestTimeout") {
     code = ErrorCode::kUnavailable;
   }
@@ -102,6 +106,8 @@ class S3Store final : public ObjectStore {
     }
   }
 
+  std::uint64_t count_unanswered_writes() const override { return unanswered_write_count_; }
+
  private:
   HttpRequest make_request(const std::string& method, const std::string& key) const {
     HttpRequest request = base_request_;
@@ -112,24 +118,31 @@ class S3Store final : public ObjectStore {
     return request;
   }
 
-  Result<std::string> send_request(HttpRequest request) const {
+  Result<std::string> send_request(HttpRequest request) {
     thread_local HttpClient client;
     std::array<unsigned char, SHA256_DIGEST_LENGTH> hash{};
     SHA256(reinterpret_cast<const unsigned char*>(request.body.data()), request.body.size(),
            hash.data());
     request.headers.push_back(fmt::format("x-amz-content-sha256: {:02x}", fmt::join(hash, "")));
     Backoff backoff(std::chrono::milliseconds(100), std::chrono::seconds(15));
+    request.stall_timeout = kInitialStallTimeout;
     for (int attempt_count = 1;; ++attempt_count) {
-      request.timeout = std::min(kRequestTimeout, deadline_ - std::chrono::steady_clock::now());
+      request.timeout = deadline_ - std::chrono::steady_clock::now();
       Result<HttpResponse> response = client.send_request(request);
+      if (response.is_ok() && !response->redirect_url.empty() && attempt_count < kMaxAttemptCount) {
+        request.url = response->redirect_url;
+        continue;
+      }
       Status status =
           response.is_ok() ? convert_response(request, *response) : response.get_status();
       if (status.is_ok()) {
         return std::move(response->body);
       }
-      if ((status.get_code() != ErrorCode::kUnavailable &&
-           status.get_code() != ErrorCode::kTimeout) ||
-          attempt_count == kMaxAttemptCount ||
+      const bool is_timeout = status.get_code() == ErrorCode::kTimeout;
+      const bool is_transient = is_timeout || status.get_code() == ErrorCode::kUnavailable;
+      unanswered_write_count_ += is_transient && request.method == "PUT" ? 1 : 0;
+      request.stall_timeout *= is_timeout ? 2 : 1;
+      if (!is_transient || attempt_count == kMaxAttemptCount ||
           std::chrono::steady_clock::now() + backoff.get_delay() >= deadline_) {
         return status;
       }
@@ -140,6 +153,7 @@ class S3Store final : public ObjectStore {
   HttpRequest base_request_;
   std::string prefix_;  // Empty, or it ends with a slash.
   TimePoint deadline_;
+  std::atomic<std::uint64_t> unanswered_write_count_ = 0;
 };
 
 }  // namespace

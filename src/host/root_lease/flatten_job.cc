@@ -8,6 +8,7 @@
 #include "backend/api/extents.h"
 #include "base/block_ranges.h"
 #include "base/probe.h"
+#include "host/write/block_encoding.h"
 #include "metadata/lease/root_lease_transitions.h"
 
 namespace twinblk {
@@ -22,6 +23,7 @@ constexpr std::uint64_t kMinCommitBytes = kMiB;
 constexpr std::uint64_t kShareDivisor = 16;
 constexpr std::uint64_t kReportBlockCount = 256 * kMiB / kBlockSize;
 constexpr Duration kUpdateRetryInterval = std::chrono::milliseconds(200);
+constexpr Duration kKeyTimeout = std::chrono::seconds(15);
 constexpr Duration kPassRetryInterval = std::chrono::seconds(15);
 
 }  // namespace
@@ -201,6 +203,29 @@ Future<Status> FlattenJob::read_range(Pass& pass, BlockRange range) {
   co_return Status();
 }
 
+Future<Status> FlattenJob::encrypt_plaintext_extents(std::vector<Extent>& extents) {
+  VolumeKeys& keys = scope_.metadata.get_keys();
+  for (Extent& extent : extents) {
+    const std::uint32_t key_id = root_.key_id;
+    if (key_id == 0 || extent.is_zero() || extent.data.key_id != 0) {
+      continue;
+    }
+    if (!keys.has_key(key_id)) {
+      co_await wait_at_most(scope_.context.loop, kKeyTimeout, keys.wait_for_key(key_id));
+    }
+    const std::shared_ptr<BlockCipher> cipher = keys.find_cipher(key_id);
+    if (cipher == nullptr) {
+      co_return make_error(ErrorCode::kUnavailable, "its plaintext blocks need the volume's key: {}",
+                           keys.get_fetch_error().is_ok() ? "no manager has answered"
+                                                          : keys.get_fetch_error().get_message());
+    }
+    COUNT_PROBE("host.flatten_encrypted_extent");
+    extent.data = encode_blocks(cipher.get(), extent.range.first, std::move(extent.data.bytes));
+    co_await scope_.context.loop.yield_to_small_requests();
+  }
+  co_return Status();
+}
+
 Future<Status> FlattenJob::write_extents(Pass& pass, std::uint64_t end_block) {
   if (!pass.extents.empty()) {
     // B8. The report lets the storage nodes free the converted part of a legacy layer. Only that
@@ -212,6 +237,8 @@ Future<Status> FlattenJob::write_extents(Pass& pass, std::uint64_t end_block) {
     while (root_.host_share_bytes == 0 && !pass.is_legacy_layer) {
       co_await scope_.metadata.wait_for_change();
     }
+    const Status status = co_await encrypt_plaintext_extents(pass.extents);
+    CO_RETURN_IF_ERROR(status);
     sort_extents(pass.extents);
     Future<Result<RootState>> commit = volume_.commit_base_extents(std::exchange(pass.extents, {}));
     const Result<RootState> root = co_await commit;

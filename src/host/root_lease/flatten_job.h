@@ -46,6 +46,8 @@ class FlattenJob {
   // Skips unreadable blocks, and records the first.
   Future<Status> read_range(Pass& pass, BlockRange range);
   void add_extent(Pass& pass, Extent extent) const;
+  // With the root's key, if it has one.
+  Future<Status> encrypt_plaintext_extents(std::vector<Extent>& extents);
   // Requires that everything before `end_block` was read.
   Future<Status> write_extents(Pass& pass, std::uint64_t end_block);
   Future<> report_progress(Pass& pass);

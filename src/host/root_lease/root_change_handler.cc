@@ -51,6 +51,13 @@ Future<Result<proto::ChangeRootResponse>> handle_root_change(EventLoop& loop, st
           request.destage_operation_id(), Sequence{request.min_destaged_sequence()});
       CO_RETURN_IF_ERROR(root_session);
       if (*root_session != nullptr) {
+        // The session commits in order, so a rotation's request follows each one that passes here.
+        if (request.changes().has_own_key() && !record.parent().is_incomplete() &&
+            request.changes().own_key().id() != record.pending_key_id()) {
+          co_return make_error(ErrorCode::kConflict,
+                               "a concurrent command has replaced the new key of volume {}",
+                               record.name());
+        }
         catalog = (*root_session)->change_root(request.changes());
         submitted_epoch = epoch;
       }

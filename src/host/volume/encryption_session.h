@@ -12,9 +12,11 @@ namespace twinblk {
 // later, and has the plaintext stripes rewritten. The references outlive it.
 class EncryptionSession {
  public:
-  // `root` is the acquired one. `current_root` follows the commits once it has a value.
+  // `root` is the acquired one. `current_root` follows the commits once it has a value. The
+  // recovered log ends at `recovered_sequence`, and any of its records may be plaintext.
   EncryptionSession(LeaseScope& scope, CommitQueue& commit_queue, CommittingVolume& volume,
-                    const RootState& root, const std::optional<RootState>& current_root);
+                    const RootState& root, const std::optional<RootState>& current_root,
+ Sequence recovered_sequence);
 
   // False while the key of the acquired root is missing. A key that arrives later delays no write.
   bool is_ready() const { return initial_key_id_ == 0 || commit_queue_.get_cipher() != nullptr; }
@@ -24,13 +26,14 @@ class EncryptionSession {
 
  private:
   Future<> follow_root();
+  bool has_uncommitted_plaintext() const;
 
   LeaseScope& scope_;
   CommitQueue& commit_queue_;
   CommittingVolume& volume_;
   const std::optional<RootState>& root_;
   std::uint32_t initial_key_id_;
-  Sequence last_plaintext_sequence_{};
+  Sequence last_plaintext_sequence_;
   Sequence counted_sequence_{};  // plaintext_bytes_ includes the records through this one.
   std::optional<std::uint64_t> plaintext_bytes_;
   Future<> task_;

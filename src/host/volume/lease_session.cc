@@ -113,7 +113,7 @@ Future<> LeaseSession::run_session(std::optional<Handover> handover) {
   contents_->get_backend().set_rate(scope_.metadata.get_rate());
   if (commit_queue_ != nullptr) {
     encryption_.emplace(scope_, *commit_queue_, *stripe_volume_, recovered.root.state,
-                        root_session_->get_root());
+                        root_session_->get_root(), contents_->get_index().get_committed_sequence());
     std::function<void()> on_commit = [this] { handle_commit(); };
     supervisor_.emplace(scope_, contents_->get_index(), *commit_queue_, std::move(on_commit));
   }

@@ -23,6 +23,33 @@ std::size_t append_response(char* data, std::size_t /*item_bytes*/, std::size_t 
   return size_bytes;
 }
 
+struct StallDetector {
+  Duration timeout;
+  curl_off_t transferred_bytes = 0;
+  TimePoint progress_time = std::chrono::steady_clock::now();
+};
+
+// libcurl calls it at least once a second, and ends the request if it returns nonzero.
+int detect_stall(void* argument, curl_off_t /*download_bytes*/, curl_off_t received_bytes,
+                 curl_off_t /*upload_bytes*/, curl_off_t sent_bytes) {
+  auto& detector = *static_cast<StallDetector*>(argument);
+  const TimePoint now = std::chrono::steady_clock::now();
+  if (detector.transferred_bytes != received_bytes + sent_bytes) {
+    detector.transferred_bytes = received_bytes + sent_bytes;
+    detector.progress_time = now;
+  }
+  return now - detector.progress_time > detector.timeout ? 1 : 0;
+}
+
+std::string find_redirect_url(CURL* handle, const HttpRequest& request, long status_code) {
+  const char* url = nullptr;
+  curl_easy_getinfo(handle, CURLINFO_REDIRECT_URL, &url);
+  const bool is_allowed =
+      (status_code == 307 || status_code == 308) && url != nullptr &&
+      (request.url.starts_with("http://") || std::string_view(url).starts_with("https://"));
+  return is_allowed ? url : "";
+}
+
 void set_request_options(CURL* handle, const HttpRequest& request) {
   curl_easy_setopt(handle, CURLOPT_URL, request.url.c_str());
   curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, request.method.c_str());
@@ -31,6 +58,8 @@ void set_request_options(CURL* handle, const HttpRequest& request) {
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS,
                    std::max<long>(1, request.timeout / std::chrono::milliseconds(1)));
+  // libcurl divides it among a name's addresses. It includes the resolver's timeouts.
+  curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, 30L);
   // An empty Expect header would also avoid this wait, but libcurl 7.88 signs it and omits it.
   curl_easy_setopt(handle, CURLOPT_EXPECT_100_TIMEOUT_MS, 0L);
   curl_easy_setopt(handle, CURLOPT_BUFFERSIZE, static_cast<long>(kMiB / 2));
@@ -91,10 +120,22 @@ Result<HttpResponse> HttpClient::send_request(const HttpRequest& request) {
   curl_easy_setopt(handle, CURLOPT_WRITEFUNCTION, append_response);
   curl_easy_setopt(handle, CURLOPT_WRITEDATA, &sink);
   curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, message.data());
+  StallDetector detector{request.stall_timeout};
+  if (request.stall_timeout > Duration::zero()) {
+    curl_easy_setopt(handle, CURLOPT_NOPROGRESS, 0L);
+    curl_easy_setopt(handle, CURLOPT_XFERINFOFUNCTION, detect_stall);
+    curl_easy_setopt(handle, CURLOPT_XFERINFODATA, &detector);
+  }
   const CURLcode code = curl_easy_perform(handle);
   long status_code = 0;
   curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status_code);
+  response.redirect_url = find_redirect_url(handle, request, status_code);
   curl_easy_reset(handle);
+  if (code == CURLE_ABORTED_BY_CALLBACK) {
+    return make_error(ErrorCode::kTimeout, "{} {}: no byte was transferred for timeout_ms={}",
+                      request.method, request.url,
+                      request.stall_timeout / std::chrono::milliseconds(1));
+  }
   if (code == CURLE_WRITE_ERROR) {
     return make_error(ErrorCode::kCorruption, "{} {}: the response exceeds max_response_bytes={}",
                       request.method, request.url, request.max_response_bytes);

@@ -18,6 +18,8 @@ struct HttpRequest {
   std::vector<std::string> headers;  // Each is "Name: value".
   std::string_view body;             // Sent with PUT and POST.
   Duration timeout = std::chrono::seconds(30);
+  // Unless it is zero, the request also fails after this long without a byte in either direction.
+  Duration stall_timeout = Duration::zero();
   std::uint64_t max_response_bytes = 16 * kMiB;
   std::string ca_file;  // Empty selects the system's certificate authorities.
   // Unless it is empty, the request has an AWS Signature Version 4, as in "aws:amz:REGION:s3".
@@ -29,6 +31,8 @@ struct HttpRequest {
 struct HttpResponse {
   int status_code = 0;
   std::string body;
+  // Of status 307 or 308, unless it would replace https by another scheme.
+  std::string redirect_url;
 };
 
 // A blocking client, used by one thread at a time. It reuses connections, verifies certificates,

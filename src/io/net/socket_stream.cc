@@ -45,7 +45,7 @@ void SocketStream::start_tls(std::unique_ptr<TlsSession> tls,
   CHECK(!tls_ && queued_bytes_ == 0 && input_.is_empty() && !receive_promise_.has_future(),
         "TLS starts on a stream that is in use");
   tls_ = std::move(tls);
-  revocation_watch_.emplace(tls_->get_peer(),
+  revocation_watch_.emplace(tls_->get_peer(), tls_->get_peer_trust(),
                             [descriptor = get_descriptor()] { ::shutdown(descriptor, SHUT_RDWR); });
   accept_ciphertext(ciphertext);
 }

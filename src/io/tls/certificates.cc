@@ -9,6 +9,7 @@
 
 #include "io/atomic_file.h"
 #include "io/tls/openssl_support.h"
+#include "io/whole_file.h"
 
 namespace twinblk {
 namespace {
@@ -129,6 +130,28 @@ Result<Credentials> read_credentials(const CertificatePaths& paths) {
   return Credentials{std::move(key), *std::move(certificate)};
 }
 
+// A master key or an authority's key can have the name of a certificate's key.
+Status require_replaceable_key(const CertificatePaths& paths) {
+  const Result<std::string> contents = read_whole_file(paths.private_key_path);
+  if (contents.get_status().get_code() == ErrorCode::kNotFound) {
+    return {};
+  }
+  RETURN_IF_ERROR(contents);
+  const std::size_t start = contents->find("-----BEGIN ");
+  const bool is_private_key =
+      start != std::string::npos && contents->find("PRIVATE KEY-----", start) != std::string::npos;
+  const Result<CertificatePointer> certificate = read_certificate(paths.certificate_path);
+  const bool is_authority =
+      certificate.is_ok() && (X509_get_extension_flags(certificate->get()) & EXFLAG_CA) != 0;
+  if (is_authority || (!is_private_key && !contents->empty())) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} exists and is {}, so it is not replaced; choose another name",
+                      paths.private_key_path.native(),
+                      is_authority ? "an authority's key" : "not a certificate's private key");
+  }
+  return {};
+}
+
 }  // namespace
 
 Status create_certificate_authority(const CertificatePaths& output, int validity_days) {
@@ -158,6 +181,7 @@ Status issue_certificate(const CertificatePaths& authority, const CertificateReq
                          const CertificatePaths& output) {
   const Result<Credentials> issuer = read_credentials(authority);
   RETURN_IF_ERROR(issuer);
+  RETURN_IF_ERROR(require_replaceable_key(output));
   const Result<Credentials> subject = create_credentials(request);
   RETURN_IF_ERROR(subject);
   RETURN_IF_ERROR(add_alternative_names(subject->certificate.get(), request));

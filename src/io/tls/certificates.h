@@ -27,7 +27,8 @@ struct CertificateRequest {
 // Returns kAlreadyExists instead of replacing an existing authority.
 Status create_certificate_authority(const CertificatePaths& output, int validity_days = 3650);
 
-// Writes a new key and a certificate for client and server use, replacing existing files.
+// Writes a new key and a certificate for client and server use. It replaces an earlier pair, but
+// no authority and no file that is not a private key.
 Status issue_certificate(const CertificatePaths& authority, const CertificateRequest& request,
                          const CertificatePaths& output);
 

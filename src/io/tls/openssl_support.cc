@@ -5,6 +5,8 @@
 #include <string>
 #include <system_error>
 
+#include "base/check.h"
+
 namespace twinblk {
 namespace {
 
@@ -53,6 +55,13 @@ std::chrono::seconds get_remaining_lifetime(const X509& certificate) {
   int second_count = 0;
   ASN1_TIME_diff(&day_count, &second_count, nullptr, X509_get0_notAfter(&certificate));
   return std::chrono::days(day_count) + std::chrono::seconds(second_count);
+}
+
+std::string compute_public_key_id(const X509& certificate) {
+  std::string digest(SHA256_DIGEST_LENGTH, '\0');
+  CHECK(X509_pubkey_digest(&certificate, EVP_sha256(),
+                           reinterpret_cast<unsigned char*>(digest.data()), nullptr) == 1);
+  return digest;
 }
 
 PeerIdentity get_certificate_identity(const X509& certificate) {

@@ -36,6 +36,9 @@ CertificatePointer parse_certificate(std::string_view pem);
 // Negative if the certificate has expired.
 std::chrono::seconds get_remaining_lifetime(const X509& certificate);
 
+// The SHA-256 of the public key, which a reissued certificate keeps.
+std::string compute_public_key_id(const X509& certificate);
+
 // Returns the subject's CN and OU; a missing one is empty.
 PeerIdentity get_certificate_identity(const X509& certificate);
 

@@ -1,5 +1,6 @@
 #include "io/tls/peer_revocations.h"
 
+#include <algorithm>
 #include <map>
 #include <mutex>
 #include <utility>
@@ -7,14 +8,44 @@
 namespace twinblk {
 namespace {
 
+std::chrono::sys_seconds get_wall_time() {
+  return std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+}
+
+struct WatchedPeer {
+  PeerIdentity identity;
+  PeerTrust trust;
+  std::function<void()> on_revoked;
+};
+
 struct Registry {
   bool is_revoked(const PeerIdentity& peer) const {
     return peer.role != "manager" && names.contains(peer.name);
   }
 
+  void end_watch_if_denied(const WatchedPeer& peer) const {
+    if (is_revoked(peer.identity) || removed_authority_ids.contains(peer.trust.authority_id) ||
+        peer.trust.expiry_time < get_wall_time()) {
+      peer.on_revoked();
+    }
+  }
+
+  void end_denied_watches() {
+    const std::chrono::sys_seconds now = get_wall_time();
+    next_expiry_time = std::chrono::sys_seconds::max();
+    for (const auto& [watch, peer] : watches) {
+      end_watch_if_denied(peer);
+      if (peer.trust.expiry_time >= now) {
+        next_expiry_time = std::min(next_expiry_time, peer.trust.expiry_time);
+      }
+    }
+  }
+
   std::mutex mutex;
   std::set<std::string> names;
-  std::map<const RevocationWatch*, std::pair<PeerIdentity, std::function<void()>>> watches;
+  std::set<std::string> removed_authority_ids;
+  std::chrono::sys_seconds next_expiry_time = std::chrono::sys_seconds::max();
+  std::map<const RevocationWatch*, WatchedPeer> watches;
 };
 
 Registry& get_registry() {
@@ -29,10 +60,16 @@ void set_revoked_names(std::set<std::string> names) {
   Registry& registry = get_registry();
   const std::lock_guard lock(registry.mutex);
   registry.names = std::move(names);
-  for (const auto& [watch, entry] : registry.watches) {
-    if (registry.is_revoked(entry.first)) {
-      entry.second();
-    }
+  registry.end_denied_watches();
+}
+
+void end_untrusted_watches(std::set<std::string> removed_authority_ids) {
+  Registry& registry = get_registry();
+  const std::lock_guard lock(registry.mutex);
+  if (removed_authority_ids != registry.removed_authority_ids ||
+      registry.next_expiry_time < get_wall_time()) {
+    registry.removed_authority_ids = std::move(removed_authority_ids);
+    registry.end_denied_watches();
   }
 }
 
@@ -47,13 +84,14 @@ Status check_revocation(const PeerIdentity& peer) {
   return {};
 }
 
-RevocationWatch::RevocationWatch(PeerIdentity peer, std::function<void()> on_revoked) {
+RevocationWatch::RevocationWatch(PeerIdentity peer, PeerTrust trust,
+                                 std::function<void()> on_revoked) {
+  WatchedPeer watched{std::move(peer), std::move(trust), std::move(on_revoked)};
   Registry& registry = get_registry();
   const std::lock_guard lock(registry.mutex);
-  if (registry.is_revoked(peer)) {
-    on_revoked();
-  }
-  registry.watches.try_emplace(this, std::move(peer), std::move(on_revoked));
+  registry.end_watch_if_denied(watched);
+  registry.next_expiry_time = std::min(registry.next_expiry_time, watched.trust.expiry_time);
+  registry.watches.try_emplace(this, std::move(watched));
 }
 
 RevocationWatch::~RevocationWatch() {

@@ -1,7 +1,8 @@
 #pragma once
 
-// The process's set of revoked certificate names. Every function is thread-safe.
+// The process's revoked certificate names and removed authorities. Every function is thread-safe.
 
+#include <chrono>
 #include <functional>
 #include <set>
 #include <string>
@@ -11,18 +12,27 @@
 
 namespace twinblk {
 
-// Replaces the set, and calls the watches of the peers in it.
+// What a handshake's verification of the peer's certificate depended on.
+struct PeerTrust {
+  std::string authority_id;  // compute_public_key_id() of the chain's root.
+  std::chrono::sys_seconds expiry_time = std::chrono::sys_seconds::max();  // Of any in the chain.
+};
+
+// Replaces the set of removed authorities, and calls the watches of their peers and of expired ones.
+void end_untrusted_watches(std::set<std::string> removed_authority_ids);
+
+// Replaces the set of names, and calls the watches of the peers in it.
 void set_revoked_names(std::set<std::string> names);
 
 // Fails with kPermissionDenied if the peer is revoked. A manager never is, because only a manager
 // could end its revocation.
 Status check_revocation(const PeerIdentity& peer);
 
-// Calls `on_revoked` if the peer is or becomes revoked while this object exists. That call is on
-// any thread, and must not use this file's functions.
+// Calls `on_revoked` if the peer is or becomes revoked or untrusted while this object exists. That
+// call is on any thread, and must not use this file's functions.
 class RevocationWatch {
  public:
-  RevocationWatch(PeerIdentity peer, std::function<void()> on_revoked);
+  RevocationWatch(PeerIdentity peer, PeerTrust trust, std::function<void()> on_revoked);
   RevocationWatch(const RevocationWatch&) = delete;
   RevocationWatch& operator=(const RevocationWatch&) = delete;
   ~RevocationWatch();

@@ -81,6 +81,25 @@ Status validate_replacement(const TlsContext& current, const TlsContext& replace
   return {};
 }
 
+struct PeerChain {
+  PeerChain(const TlsOptions& options, std::string_view pem) {
+    const BioPointer input(BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())));
+    while (X509* element = PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr)) {
+      sk_X509_push(certificates.get(), element);
+    }
+    if (context) {
+      // If this fails, no authority is trusted.
+      SSL_CTX_load_verify_file(context.get(), options.ca_certificate_path.c_str());
+    }
+  }
+  ~PeerChain() { ERR_clear_error(); }
+
+  X509* get_leaf() const { return context ? sk_X509_value(certificates.get(), 0) : nullptr; }
+
+  OpensslPointer<STACK_OF(X509), free_chain> certificates{sk_X509_new_null()};
+  TlsContext context{SSL_CTX_new(TLS_method()), SSL_CTX_free};
+};
+
 }  // namespace
 
 TlsCredentials::TlsCredentials(TlsOptions options, TlsContext context)
@@ -219,20 +238,18 @@ std::chrono::seconds TlsCredentials::get_certificate_lifetime() {
 
 std::optional<std::chrono::seconds> compute_peer_lifetime(const TlsOptions& options,
                                                           std::string_view chain_pem) {
-  const BioPointer input(BIO_new_mem_buf(chain_pem.data(), static_cast<int>(chain_pem.size())));
-  const OpensslPointer<STACK_OF(X509), free_chain> chain(sk_X509_new_null());
-  while (X509* element = PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr)) {
-    sk_X509_push(chain.get(), element);
+  const PeerChain chain(options, chain_pem);
+  if (chain.get_leaf() == nullptr) {
+    return std::nullopt;
   }
-  std::optional<std::chrono::seconds> lifetime;
-  if (const TlsContext context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
-      context && sk_X509_num(chain.get()) > 0) {
-    // If this fails, only the peer's own certificate counts.
-    SSL_CTX_load_verify_file(context.get(), options.ca_certificate_path.c_str());
-    lifetime = compute_chain_lifetime(context, sk_X509_value(chain.get(), 0), chain.get());
-  }
-  ERR_clear_error();
-  return lifetime;
+  return compute_chain_lifetime(chain.context, chain.get_leaf(), chain.certificates.get());
+}
+
+bool is_peer_trusted(const TlsOptions& options, std::string_view chain_pem) {
+  const PeerChain chain(options, chain_pem);
+  X509* leaf = chain.get_leaf();
+  return leaf != nullptr && verify_issuer(chain.context, leaf, chain.certificates.get()) &&
+         compute_chain_lifetime(chain.context, leaf, chain.certificates.get()).count() >= 0;
 }
 
 }  // namespace twinblk

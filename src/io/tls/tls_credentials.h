@@ -47,4 +47,7 @@ class TlsCredentials {
 std::optional<std::chrono::seconds> compute_peer_lifetime(const TlsOptions& options,
                                                           std::string_view chain_pem);
 
+// Whether a handshake would accept the first certificate of `chain_pem` now.
+bool is_peer_trusted(const TlsOptions& options, std::string_view chain_pem);
+
 }  // namespace twinblk

@@ -145,6 +145,21 @@ PeerIdentity TlsHandshake::get_peer() const {
   return certificate != nullptr ? get_certificate_identity(*certificate) : PeerIdentity{};
 }
 
+PeerTrust TlsHandshake::get_peer_trust() const {
+  PeerTrust trust;
+  const auto now = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+  const auto* chain = SSL_get0_verified_chain(ssl_.get());
+  const int length = sk_X509_num(chain);
+  for (int index = 0; index < length; ++index) {
+    trust.expiry_time =
+        std::min(trust.expiry_time, now + get_remaining_lifetime(*sk_X509_value(chain, index)));
+  }
+  if (length > 0) {
+    trust.authority_id = compute_public_key_id(*sk_X509_value(chain, length - 1));
+  }
+  return trust;
+}
+
 std::size_t TlsHandshake::get_max_content_bytes() const {
   const std::uint8_t code = SSL_SESSION_get_max_fragment_length(SSL_get0_session(ssl_.get()));
   return code >= TLSEXT_max_fragment_length_512 && code <= TLSEXT_max_fragment_length_4096

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "io/tls/openssl_support.h"
+#include "io/tls/peer_revocations.h"
 #include "io/tls/tls_network.h"
 #include "io/tls/tls_traffic_key.h"
 
@@ -38,6 +39,7 @@ class TlsHandshake {
   bool is_complete() const { return is_complete_; }
   // These require is_complete().
   PeerIdentity get_peer() const;
+  PeerTrust get_peer_trust() const;
   const TlsSecret& get_read_secret() const { return read_secret_; }
   const TlsSecret& get_write_secret() const { return write_secret_; }
   // A client may lower it with the max_fragment_length extension.

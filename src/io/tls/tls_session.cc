@@ -5,7 +5,8 @@ namespace twinblk {
 TlsSession::TlsSession(const TlsHandshake& handshake, std::uint64_t records_per_key)
     : writer_(handshake.get_write_secret(), handshake.get_max_content_bytes(), records_per_key),
       reader_(handshake.get_read_secret(), handshake.is_client()),
-      peer_(handshake.get_peer()) {}
+      peer_(handshake.get_peer()),
+      peer_trust_(handshake.get_peer_trust()) {}
 
 Status TlsSession::decrypt(std::span<const std::byte> ciphertext, TlsPlaintext& plaintext) {
   Status status = reader_.read_records(ciphertext, plaintext);

@@ -18,6 +18,7 @@ class TlsSession {
   TlsSession(const TlsHandshake& handshake, std::uint64_t records_per_key);
 
   const PeerIdentity& get_peer() const { return peer_; }
+  const PeerTrust& get_peer_trust() const { return peer_trust_; }
 
   // See TlsRecordReader.
   std::span<std::byte> get_record_space() { return reader_.get_record_space(); }
@@ -40,6 +41,7 @@ class TlsSession {
   TlsRecordWriter writer_;
   TlsRecordReader reader_;
   PeerIdentity peer_;
+  PeerTrust peer_trust_;
 };
 
 }  // namespace twinblk

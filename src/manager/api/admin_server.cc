@@ -136,25 +136,15 @@ class CallTable : public std::enable_shared_from_this<CallTable> {
   std::map<CallId, Future<>> tasks_;  // Used only on the loop's thread.
 };
 
-template <typename Response>
-Future<Status> store_response(Future<Result<Response>> operation, Response* response,
-                              AuditRecord audit, EventLoop& loop, PeerIdentity caller) {
-  Status status(ErrorCode::kUnavailable, "cancelled; it may have taken effect");
-  const absl::Cleanup log_result = [&] { audit.log_result(status); };
-  do {
-    Future<> timer = loop.sleep_for(kRevocationCheckInterval);
-    co_await wait_for_any(operation, timer);
-    if (const Status revocation = check_revocation(caller); !revocation.is_ok()) {
-      status = revocation;
-      co_return status;
-    }
-  } while (!operation.is_ready());
-  Result<Response> result = operation.take_value();
-  status = result.get_status();
-  CO_RETURN_IF_ERROR(result);
-  *response = *std::move(result);
-  co_return Status();
-}
+// A call's client. Its access can end while its connection is open.
+struct Caller {
+  PeerIdentity identity;
+  std::string chain_pem;
+  std::string address;
+};
+
+template <typename Request>
+constexpr bool kIsLivenessProbe = std::is_same_v<Request, api::GetLivenessRequest>;
 
 Future<Result<api::GetLivenessResponse>> answer_liveness_probe(
     Manager& /*manager*/, const api::GetLivenessRequest& /*request*/, Duration /*timeout*/) {
@@ -170,8 +160,8 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
         calls_(std::make_shared<CallTable>(loop)) {}
 
   ~GrpcAdminServer() override {
-    listener_.reset();
     calls_->close();
+    listener_.reset();
     if (server_ != nullptr) {
       server_->Shutdown(std::chrono::system_clock::now() + kMaxResponseMargin);
     }
@@ -215,12 +205,48 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
     return status;
   }
 
+  Status check_access(const Caller& caller) const {
+    RETURN_IF_ERROR(check_revocation(caller.identity));
+    return listener_->verify_peer(caller.chain_pem, caller.address);
+  }
+
+  // The check at the call's arrival may have used the revocations from before a restart or an
+  // outage of etcd, so the method starts only after another.
+  template <typename Method, typename Request, typename Response>
+  Future<Status> run_method(Method method, const Context* context, const Request* request,
+                            Response* response, Caller caller, bool is_query) {
+    if (!kIsLivenessProbe<Request>) {
+      const Status status =
+          co_await manager_.synchronize_revocations(is_query, get_operation_timeout(*context));
+      CO_RETURN_IF_ERROR(status);
+    }
+    CO_RETURN_IF_ERROR(check_access(caller));
+    Future<Result<Response>> operation =
+        std::invoke(method, manager_, *request, get_operation_timeout(*context));
+    do {
+      Future<> timer = loop_.sleep_for(kRevocationCheckInterval);
+      co_await wait_for_any(operation, timer);
+      CO_RETURN_IF_ERROR(check_access(caller));
+    } while (!operation.is_ready());
+    Result<Response> result = operation.take_value();
+    CO_RETURN_IF_ERROR(result);
+    *response = *std::move(result);
+    co_return Status();
+  }
+
+  static Future<Status> audit_result(Future<Status> call, AuditRecord audit) {
+    Status status(ErrorCode::kUnavailable, "cancelled; it may have taken effect");
+    const absl::Cleanup log_result = [&] { audit.log_result(status); };
+    status = co_await call;
+    co_return status;
+  }
+
   template <typename Method, typename Request, typename Response>
   UnaryReactor* dispatch_call(Method method, Context* context, const Request* request,
                               Response* response) {
-    const PeerIdentity peer = get_grpc_peer(*context);
-    AuditRecord audit(peer, context->peer(), *request);
-    if (const Status permission = authorize_call(peer, get_method_name(*request));
+    const Caller caller{get_grpc_peer(*context), get_grpc_peer_chain(*context), context->peer()};
+    AuditRecord audit(caller.identity, caller.address, *request);
+    if (const Status permission = authorize_call(caller.identity, get_method_name(*request));
         !permission.is_ok()) {
       Status denial = check_log();
       if (denial.is_ok()) {
@@ -232,13 +258,12 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
       return reactor;
     }
     return calls_->start_call(
-        [this, method, context, request, response, peer, audit = std::move(audit)] {
+        [this, method, context, request, response, caller, audit = std::move(audit)] {
           if (Status status = write_start_line(audit); !status.is_ok()) {
             return Future<Status>::make_ready(std::move(status));
           }
-          return store_response(
-              std::invoke(method, manager_, *request, get_operation_timeout(*context)), response,
-              audit, loop_, peer);
+          return audit_result(
+              run_method(method, context, request, response, caller, audit.is_query()), audit);
         });
   }
 

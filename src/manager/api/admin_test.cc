@@ -17,6 +17,9 @@ constexpr Duration kTimeout = std::chrono::seconds(60);
 
 class MockManager : public Manager {
  public:
+  Future<Status> synchronize_revocations(bool /*accepts_stale*/, Duration /*timeout*/) override {
+    return Future<Status>::make_ready();
+  }
   MOCK_METHOD(Future<Result<api::CommandBinding>>, bind_command,
               (api::BindCommandRequest, Duration));
   MOCK_METHOD(Future<VolumeResult>, create_volume, (api::CreateVolumeRequest, Duration));

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "io/tls/peer_revocations.h"
 #include "manager/control/capability_issuer.h"
 #include "manager/control/lease_updater.h"
 #include "manager/conversion/converter.h"
@@ -33,11 +34,22 @@ Status validate_caller(const PeerIdentity& peer, const std::string& claimed_name
 template <typename Request, typename Response>
 using Method = Future<Result<Response>> (ControlService::*)(const PeerIdentity&, Request);
 
+// These only read the cache, or work without etcd. A revocation closes their connection before the
+// cache reflects any later change.
+template <typename Request>
+constexpr bool kIsServedFromCache = std::is_same_v<Request, proto::SyncHostRequest> ||
+                                    std::is_same_v<Request, proto::GetNodeRequest> ||
+                                    std::is_same_v<Request, proto::FindDeletedVolumesRequest> ||
+                                    std::is_same_v<Request, proto::GetFreezeRecordRequest> ||
+                                    std::is_same_v<Request, proto::GetConversionProgressRequest> ||
+                                    std::is_same_v<Request, proto::ListAccessVersionsRequest>;
+
 // The payloads are positions in the history of the metadata (I21).
 template <typename Request, typename Response>
-Future<Result<Message<Response>>> call_method(ControlService* service, GuardedStore* store,
+Future<Result<Message<Response>>> call_method(ControlService* service, ManagerContext* context,
                                               Method<Request, Response> method,
                                               const PeerIdentity& peer, Message<Request> request) {
+  GuardedStore* store = &context->store;
   proto::MetadataPosition position;
   if (!decode_payload(request.payload, position)) {
     co_return make_error(ErrorCode::kInvalidArgument, "the payload is not a metadata position");
@@ -46,6 +58,12 @@ Future<Result<Message<Response>>> call_method(ControlService* service, GuardedSt
   if (!status.is_ok()) {
     co_return make_error(ErrorCode::kUnavailable, "{}", status);
   }
+  // After a start or an outage of etcd, the handshake has checked an outdated list.
+  if (!kIsServedFromCache<Request> && !context->cache.check_freshness().is_ok()) {
+    status = co_await context->cache.synchronize();
+    CO_RETURN_IF_ERROR(status);
+  }
+  CO_RETURN_IF_ERROR(check_revocation(peer));
   const std::uint64_t restore_id = store->get_position().restore_id();
   Result<Response> body = co_await (service->*method)(peer, std::move(request.body));
   CO_RETURN_IF_ERROR(body);
@@ -131,7 +149,7 @@ void ControlService::register_methods(RpcServer& server) {
                               std::vector<std::string> roles, Method<Request, Response> method) {
     server.register_method<Request, Response>(
         std::move(roles),
-        std::bind_front(call_method<Request, Response>, this, &context_.store, method));
+        std::bind_front(call_method<Request, Response>, this, &context_, method));
   };
   add_method({"host", "storage"}, &ControlService::register_shard);
   add_method({"host", "storage"}, &ControlService::get_node);

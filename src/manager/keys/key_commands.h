@@ -14,7 +14,11 @@ Future<Result<admin::v1::ListMasterKeysResponse>> try_list_master_keys(
 Future<Result<admin::v1::RotateMasterKeyResponse>> try_rotate_master_key(
     Operation& operation, const admin::v1::RotateMasterKeyRequest& request);
 
-// For the cluster's status: what would keep this manager from unwrapping a volume's keys.
-std::vector<std::string> list_master_key_warnings(const ManagerContext& context);
+// For the cluster's status: what would keep a manager from unwrapping a volume's keys.
+struct MasterKeyReport {
+  std::vector<std::string> problems;
+  std::vector<std::string> warnings;  // About the keys that the operator has declared lost.
+};
+Future<MasterKeyReport> check_master_keys(ManagerContext& context);
 
 }  // namespace twinblk

@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "base/synchronization.h"
+
 namespace twinblk {
 
 MasterKeys::MasterKeys(EventLoop& loop, std::shared_ptr<MasterKeySource> source,
@@ -18,6 +20,15 @@ Future<> MasterKeys::reload_periodically() {
   while (true) {
     std::ignore = co_await reload_keys();
     co_await loop_.sleep_for(kReloadInterval);
+  }
+}
+
+Future<> MasterKeys::refresh_keys() {
+  constexpr Duration kMinRefreshInterval = std::chrono::seconds(1);
+  constexpr Duration kRefreshTimeout = std::chrono::milliseconds(300);
+  if (loop_.get_time() >= next_refresh_time_) {
+    next_refresh_time_ = loop_.get_time() + kMinRefreshInterval;
+    std::ignore = co_await limit_duration(loop_, kRefreshTimeout, reload_keys());
   }
 }
 

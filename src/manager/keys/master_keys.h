@@ -20,6 +20,8 @@ class MasterKeys {
   const Status& get_load_status() const { return load_status_; }
   // Succeeds only if the source is readable now, so the active key does not exist in memory alone.
   Future<Status> reload_keys() { return reload_.request_read(); }
+  // For a report: reads the source unless it just has, and waits only briefly for it.
+  Future<> refresh_keys();
   // Reads the source only if this manager lacks the key.
   Future<Status> require_key(std::uint64_t master_key_id);
 
@@ -38,6 +40,7 @@ class MasterKeys {
   std::string manager_name_;
   MasterKeySet keys_;
   Status load_status_;
+  TimePoint next_refresh_time_ = TimePoint::min();
   CoalescedRead reload_{[this] { return load_keys(); }};
   Future<> task_;
 };

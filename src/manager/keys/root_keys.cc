@@ -5,16 +5,81 @@
 
 #include "backend/root/root_client.h"
 #include "base/probe.h"
+#include "manager/keys/key_states.h"
 #include "manager/keys/master_keys.h"
 #include "manager/snapshots/snapshot_exports.h"
 #include "manager/volumes/root_changes.h"
 #include "manager/volumes/volume_roots.h"
 #include "metadata/lease/migration_transitions.h"
+#include "metadata/lease/root_lease_transitions.h"
 
 namespace twinblk {
 namespace {
 
 constexpr Duration kRootTimeout = std::chrono::seconds(2);
+
+// Returns a volume whose master key is not in `state`, unless `state` has that of any volume.
+std::optional<proto::VolumeRecord> find_foreign_volume(const MetadataCache& cache,
+                                                       const proto::MasterKeyState& state) {
+  const proto::VolumeRecord* foreign = nullptr;
+  for (const auto& [volume_id, volume] : cache.get_volumes()) {
+    if (has_master_key(state, volume.master_key_id())) {
+      return std::nullopt;
+    }
+    if (volume.master_key_id() != 0 &&
+        std::ranges::count(state.lost_ids(), volume.master_key_id()) == 0) {
+      foreign = &volume;
+    }
+  }
+  return foreign != nullptr ? std::optional(*foreign) : std::nullopt;
+}
+
+// A restored record may be older than a rotation. Returns the record's id if the root gives none.
+Future<std::uint64_t> read_root_master_key_id(ManagerContext& context, proto::VolumeRecord volume) {
+  if (volume.root_commit_number() != 0) {
+    const Result<proto::Root> root =
+        co_await read_volume_root(context, volume.id(), volume.root_group_id());
+    if (root.is_ok() && !root->keys().empty()) {
+      co_return root->keys(0).master_key_id();
+    }
+  }
+  co_return volume.master_key_id();
+}
+
+// Call it after etcd shows that the volume may get a key, and before that key is wrapped. A rotation
+// then either waits for the volume, or began before this read of the source.
+Future<Status> reload_active_key(ManagerContext& context) {
+  const Status status = co_await context.master_keys->reload_keys();
+  CO_RETURN_IF_ERROR(status);
+  const proto::MasterKeyState state = get_own_key_state(context);
+  const std::optional<proto::VolumeRecord> volume = find_foreign_volume(context.cache, state);
+  if (!volume) {
+    co_return Status();
+  }
+  const std::uint64_t needed_id = co_await read_root_master_key_id(context, *volume);
+  if (has_master_key(state, needed_id)) {
+    co_return Status();
+  }
+  co_return make_error(ErrorCode::kFailedPrecondition,
+                       "manager {0} lacks master key {1}, which the other volumes use; restore "
+                       "it, or add the line `lost {1}` to the keys to continue without it",
+                       context.node_name, format_master_key_id(volume->master_key_id()));
+}
+
+// A host asks every manager for its keys.
+Future<Status> require_key_on_any_manager(ManagerContext& context, std::uint64_t master_key_id) {
+  if (context.master_keys->get_keys().keys.contains(master_key_id)) {
+    co_return Status();
+  }
+  Future<Status> own_result = context.master_keys->require_key(master_key_id);
+  const KeyStates states = co_await collect_other_key_states(context, /*should_reload=*/false);
+  for (const auto& [manager, state] : states) {
+    if (has_master_key(state, master_key_id)) {
+      co_return Status();
+    }
+  }
+  co_return co_await own_result;
+}
 
 // Returns the keys of the clone's parent that `root` lacks, wrapped by the active master key.
 Future<Result<WrappedKeys>> inherit_keys(ManagerContext& context, const proto::VolumeRecord& clone,
@@ -31,6 +96,10 @@ Future<Result<WrappedKeys>> inherit_keys(ManagerContext& context, const proto::V
   WrappedKeys keys;
   for (const proto::WrappedKey& key : parent->keys()) {
     if (std::ranges::count(root.keys(), key.id(), &proto::WrappedKey::id) == 0) {
+      if (keys.empty()) {
+        const Status status = co_await reload_active_key(context);
+        CO_RETURN_IF_ERROR(status);
+      }
       Result<proto::WrappedKey> rewrapped = co_await context.master_keys->rewrap_key(key);
       CO_RETURN_IF_ERROR(rewrapped);
       *keys.Add() = *std::move(rewrapped);
@@ -48,17 +117,23 @@ proto::WrappedKey generate_distinct_key(MasterKeys& master_keys, const WrappedKe
   }
 }
 
-Future<Status> authorize_host(ManagerContext& context, std::string host,
-                              const proto::VolumeRecord& volume) {
+enum class KeyAccess : std::uint8_t { kAllKeys, kWriteKey };
+
+Future<Result<KeyAccess>> authorize_host(ManagerContext& context, std::string host,
+                                         const proto::VolumeRecord& volume) {
   if (get_export_id(volume, host) != 0) {
-    co_return Status();
+    co_return KeyAccess::kAllKeys;
   }
   const Status status = co_await context.cache.synchronize();
   CO_RETURN_IF_ERROR(status);
   for (const proto::SnapshotExportRecord& record : list_active_exports(context, host)) {
     if (record.snapshot().volume_id() == volume.id()) {
-      co_return Status();
+      co_return KeyAccess::kAllKeys;
     }
+  }
+  // It encrypts the plaintext blocks that it copies.
+  if (volume.lease().host() == host && needs_flattening(volume)) {
+    co_return KeyAccess::kWriteKey;
   }
   co_return make_error(ErrorCode::kPermissionDenied,
                        "host {} exports neither volume {} nor one of its snapshots", host,
@@ -81,45 +156,39 @@ Future<Result<proto::Root>> read_volume_root(ManagerContext& context, std::uint6
   co_return std::move(root);
 }
 
-Future<Result<std::uint64_t>> select_master_key(ManagerContext& context) {
+Future<Result<std::uint64_t>> select_master_key(Operation& operation) {
+  ManagerContext& context = operation.context;
   if (context.master_keys == nullptr) {
     co_return std::uint64_t{0};
   }
-  const Status status = co_await context.master_keys->reload_keys();
-  CO_RETURN_IF_ERROR(status);
-  const MasterKeySet& set = context.master_keys->get_keys();
-  std::uint64_t missing_id = 0;
-  for (const auto& [volume_id, volume] : context.cache.get_volumes()) {
-    if (set.keys.contains(volume.master_key_id())) {
-      co_return set.active_id;
-    }
-    if (volume.master_key_id() != 0 && !set.lost_ids.contains(volume.master_key_id())) {
-      missing_id = volume.master_key_id();
+  const Status status = co_await reload_active_key(context);
+  if (status.is_ok()) {
+    co_return context.master_keys->get_keys().active_id;
+  }
+  const KeyStates states = co_await collect_other_key_states(context, /*should_reload=*/true);
+  for (const auto& [manager, state] : states) {
+    if (state.load_error().empty() && !find_foreign_volume(context.cache, state)) {
+      operation.needs_other_manager = true;
+      co_return make_error(ErrorCode::kUnavailable, "{}; use manager {}", status.get_message(),
+                           manager);
     }
   }
-  if (missing_id != 0) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "manager {0} lacks master key {1}, which the other volumes use; restore "
-                         "it, or add the line `lost {1}` to the keys to continue without it",
-                         context.node_name, format_master_key_id(missing_id));
-  }
-  co_return set.active_id;
+  co_return status;
 }
 
 Future<Status> require_master_key(ManagerContext& context, const proto::VolumeRecord& volume) {
   if (volume.master_key_id() == 0 || context.master_keys == nullptr) {
     co_return Status();
   }
-  Status status = co_await context.master_keys->require_key(volume.master_key_id());
-  if (!status.is_ok() && volume.root_commit_number() != 0) {
-    // A restored record may be older than a rotation.
-    const Result<proto::Root> root =
-        co_await read_volume_root(context, volume.id(), volume.root_group_id());
-    if (root.is_ok() && !root->keys().empty()) {
-      status = co_await context.master_keys->require_key(root->keys(0).master_key_id());
-    }
+  const Status status = co_await require_key_on_any_manager(context, volume.master_key_id());
+  if (status.is_ok()) {
+    co_return status;
   }
-  co_return status;
+  const std::uint64_t needed_id = co_await read_root_master_key_id(context, volume);
+  if (needed_id == volume.master_key_id()) {
+    co_return status;
+  }
+  co_return co_await require_key_on_any_manager(context, needed_id);
 }
 
 Future<Status> add_initial_keys(ManagerContext& context, proto::VolumeRecord& volume,
@@ -132,11 +201,13 @@ Future<Status> add_initial_keys(ManagerContext& context, proto::VolumeRecord& vo
     CO_RETURN_IF_ERROR(keys);
     *root.mutable_keys() = *std::move(keys);
   }
-  if (volume.master_key_id() == 0 && root.keys().empty()) {
-    co_return Status();
+  if (root.keys().empty()) {
+    if (volume.master_key_id() == 0) {
+      co_return Status();
+    }
+    const Status status = co_await reload_active_key(context);
+    CO_RETURN_IF_ERROR(status);
   }
-  const Status status = co_await require_master_key(context, volume);
-  CO_RETURN_IF_ERROR(status);
   const proto::WrappedKey key = generate_distinct_key(*context.master_keys, root.keys());
   root.set_key_id(key.id());
   *root.add_keys() = key;
@@ -174,8 +245,8 @@ Future<Result<proto::GetVolumeKeysResponse>> issue_volume_keys(ManagerContext& c
                                                                std::uint64_t volume_id) {
   const Result<proto::VolumeRecord> volume = co_await context.records.read_volume(volume_id);
   CO_RETURN_IF_ERROR(volume);
-  const Status status = co_await authorize_host(context, host, *volume);
-  CO_RETURN_IF_ERROR(status);
+  const Result<KeyAccess> access = co_await authorize_host(context, host, *volume);
+  CO_RETURN_IF_ERROR(access);
   proto::GetVolumeKeysResponse response;
   if (context.master_keys == nullptr) {
     co_return response;
@@ -187,6 +258,9 @@ Future<Result<proto::GetVolumeKeysResponse>> issue_volume_keys(ManagerContext& c
     co_return Status(ErrorCode::kUnavailable, std::string(root.get_status().get_message()));
   }
   for (const proto::WrappedKey& key : root->keys()) {
+    if (*access == KeyAccess::kWriteKey && key.id() != root->key_id()) {
+      continue;
+    }
     const Result<VolumeSecret> secret = co_await context.master_keys->unwrap_key(key);
     if (!secret.is_ok()) {
       co_return Status(ErrorCode::kUnavailable, std::string(secret.get_status().get_message()));

@@ -16,11 +16,12 @@ using WrappedKeys = google::protobuf::RepeatedPtrField<proto::WrappedKey>;
 Future<Result<proto::Root>> read_volume_root(ManagerContext& context, std::uint64_t volume_id,
                                              std::uint64_t root_group_id);
 
-// Returns the id of the master key for a new volume key; zero only without a MasterKeySource. It
-// fails if this manager seems to have another cluster's keys.
-Future<Result<std::uint64_t>> select_master_key(ManagerContext& context);
-// Fails if this manager cannot unwrap the volume's keys. Call it before a guest comes to depend on
-// them.
+// Reads the source, and returns the id of the master key for a new volume key; zero only without a
+// MasterKeySource. It fails if this manager seems to have another cluster's keys, and then sends the
+// client to another manager if one has the right ones.
+Future<Result<std::uint64_t>> select_master_key(Operation& operation);
+// Fails if no manager can unwrap the volume's keys. Call it before a guest or a transfer comes to
+// depend on them.
 Future<Status> require_master_key(ManagerContext& context, const proto::VolumeRecord& volume);
 
 // Adds a new key and those of the parent to the first root of a volume, if that is encrypted.

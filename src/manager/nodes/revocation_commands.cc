@@ -47,7 +47,34 @@ Status require_revocable_name(const ManagerContext& context, const std::string& 
   return {};
 }
 
+Future<Status> synchronize_record(Operation& operation) {
+  ManagerContext& context = operation.context;
+  while (true) {
+    Status status = co_await context.cache.synchronize();
+    if (status.is_ok()) {
+      co_return status;
+    }
+    // The cache does not follow an etcd that needs a restore, which must still be possible.
+    const Status state = co_await context.store.confirm_state();
+    if (!state.is_ok()) {
+      std::ignore =
+          context.cache.apply_revocations(context.store.get_replica().find_entry(kRevocationsKey));
+      co_return Status();
+    }
+    status = co_await operation.wait_before_retry(status);
+    CO_RETURN_IF_ERROR(status);
+  }
+}
+
 }  // namespace
+
+Future<Status> load_current_revocations(AdminServices& services, Duration timeout) {
+  Operation operation(services);
+  Future<> timer = services.context.loop.sleep_for(timeout);
+  Future<Status> result = synchronize_record(operation);
+  co_await wait_for_any(result, timer);
+  co_return result.is_ready() ? result.take_value() : operation.make_timeout_error(timeout);
+}
 
 Future<Status> update_node_revocation(Operation& operation, const proto::NodeRecord& node) {
   if (node.role() == proto::NODE_ROLE_MANAGER) {

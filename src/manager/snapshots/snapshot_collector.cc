@@ -23,6 +23,8 @@ constexpr Duration kAttemptTimeout = std::chrono::seconds(10);
 constexpr Duration kLateReferenceDelay = std::chrono::seconds(60);
 // The storage nodes poll twice meanwhile, and so learn that the host may no longer read (I23).
 constexpr Duration kRevocationDelay = std::chrono::seconds(12);
+// A running command renews its transfer several times meanwhile, and reopens an ended one.
+constexpr Duration kTransferTimeout = std::chrono::seconds(40);
 constexpr Duration kRootChangeTimeout = std::chrono::seconds(30);
 constexpr std::size_t kMaxConcurrentVolumeCount = 256;
 constexpr std::size_t kSweepSliceVolumeCount = 1000;
@@ -246,12 +248,23 @@ class SnapshotCollector {
     return current.is_ok() && current->id() != snapshot.id();
   }
 
-  // Those of removed hosts, and those that no repeated command can complete.
+  // Those of removed hosts, those that no repeated command can complete, and the transfers that no
+  // command has renewed.
   Future<> end_unusable_exports() {
+    const auto previous_times = std::exchange(renewal_times_, {});
     for (const proto::SnapshotExportRecord& record :
          list_cached_records<proto::SnapshotExportRecord>(context_, kSnapshotExportKeyPrefix)) {
+      bool is_expired = false;
+      // No command can renew one while etcd is unavailable.
+      if (record.is_transfer() && context_.cache.check_freshness().is_ok()) {
+        const TimePoint now = context_.loop.get_time();
+        const std::pair key(record.id(), record.revision());
+        const auto previous = previous_times.find(key);
+        renewal_times_[key] = previous != previous_times.end() ? previous->second : now;
+        is_expired = now - renewal_times_[key] >= kTransferTimeout;
+      }
       const proto::NodeRecord* host = context_.cache.find_node(record.host());
-      if ((host != nullptr && host->is_removed()) ||
+      if (is_expired || (host != nullptr && host->is_removed()) ||
           ((record.state() == proto::SnapshotExportRecord::STARTING || record.is_transfer()) &&
            is_snapshot_deleted(record.snapshot()))) {
         Transaction transaction;
@@ -265,6 +278,8 @@ class SnapshotCollector {
   ManagerContext& context_;
   std::map<std::string, TimePoint> observation_times_;
   std::map<std::string, TimePoint> previous_times_;  // Those of the previous poll.
+  // When a sweep first saw each transfer with each revision.
+  std::map<std::pair<std::uint64_t, Revision>, TimePoint> renewal_times_;
   std::uint64_t last_volume_id_ = 0;
   std::map<std::uint64_t, Future<>> tasks_;  // By volume id.
 };

@@ -1,5 +1,6 @@
 #include "manager/snapshots/snapshot_exports.h"
 
+#include "manager/keys/root_keys.h"
 #include "manager/snapshots/snapshot_commands.h"
 #include "manager/volumes/root_changes.h"
 #include "manager/volumes/volume_catalog.h"
@@ -150,6 +151,14 @@ Future<Result<proto::SyncSnapshotExportsResponse>> start_snapshot_export(Operati
       make_snapshot_export_key(requested.host(), name));
   CO_RETURN_IF_ERROR(operation.check_binding());
   CO_RETURN_IF_ERROR(record);
+  // A host keeps the keys of an export that it serves.
+  if (record->state() == ExportRecord::STARTING) {
+    const auto volume =
+        co_await operation.context.records.read_volume(requested.snapshot().volume_id());
+    CO_RETURN_IF_ERROR(volume);
+    const Status status = co_await require_master_key(operation.context, *volume);
+    CO_RETURN_IF_ERROR(status);
+  }
   if (record->revision() == 0) {
     record = co_await insert_export(operation, requested);
     CO_RETURN_IF_ERROR(record);

@@ -252,6 +252,7 @@ Future<Result<admin::v1::ClusterStatus>> collect_cluster_status(AdminServices& s
   Future<std::vector<std::string>> replica_check =
       store_status.is_ok() ? context.replicas.list_lagging_replicas()
                            : Future<std::vector<std::string>>::make_ready();
+  Future<MasterKeyReport> key_check = check_master_keys(context);
   Future<RedundancyReport> backend_check = services.placement.check_redundancy();
   const FleetSurvey survey = co_await survey_shards(context, list_fleet_shards(cache), 0);
   Future<std::vector<std::string>> link_check =
@@ -263,6 +264,7 @@ Future<Result<admin::v1::ClusterStatus>> collect_cluster_status(AdminServices& s
   const std::vector<Status> member_errors = co_await member_check;
   const std::vector<std::string> expiring_certificates = co_await certificate_check;
   const std::vector<std::string> lagging_replicas = co_await replica_check;
+  const MasterKeyReport keys = co_await key_check;
 
   admin::v1::ClusterStatus status;
   std::vector<Problem> problems;
@@ -294,9 +296,10 @@ Future<Result<admin::v1::ClusterStatus>> collect_cluster_status(AdminServices& s
   for (std::string& refusal : context.store.list_refused_nodes()) {
     status.add_warnings(std::move(refusal));
   }
-  for (std::string& warning : list_master_key_warnings(context)) {
-    status.add_warnings(std::move(warning));
+  for (const std::string& description : keys.problems) {
+    problems.push_back({.description = description, .is_cause = true});
   }
+  status.mutable_warnings()->Add(keys.warnings.begin(), keys.warnings.end());
   add_nodes(context, survey, visibility, status, problems);
   add_storage_usage(backend.load, status, problems);
   status.mutable_warnings()->Add(backend.warnings.begin(), backend.warnings.end());

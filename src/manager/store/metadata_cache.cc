@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <chrono>
 
 #include "base/probe.h"
@@ -102,6 +103,9 @@ Future<> MetadataCache::follow_store() {
     if (std::exchange(needs_snapshot, false)) {
       records_ = {};
       revision_ = 0;
+      if (std::ranges::count(result->entries, kRevocationsKey, &KeyValue::key) == 0) {
+        apply_entry({.key = kRevocationsKey});
+      }
     }
     for (const KeyValue& entry : result->entries) {
       apply_entry(entry);
@@ -158,9 +162,8 @@ void MetadataCache::apply_entry(const KeyValue& entry) {
 Status MetadataCache::apply_revocations(const KeyValue& entry) {
   const auto record = parse_record<proto::RevocationRecord>(entry);
   RETURN_IF_ERROR(record);
-  if (revocation_observer_ && record->revision() > revocation_revision_) {
-    revocation_revision_ = record->revision();
-    revocation_observer_(list_revoked_names(*record));
+  if (revocation_observer_) {
+    revocation_observer_(*record);
   }
   return {};
 }

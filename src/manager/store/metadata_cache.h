@@ -18,6 +18,7 @@
 #include "manager/store/replica_nodes.h"
 #include "metadata/coalesced_read.h"
 #include "metadata/metadata_store.h"
+#include "proto/security.pb.h"
 
 namespace twinblk {
 
@@ -71,10 +72,12 @@ class MetadataCache {
   bool is_volume_deleted(std::uint64_t volume_id) const;
   // The latest such ids, of those whose deletion this cache has watched.
   std::vector<std::uint64_t> list_recently_deleted_ids() const;
-  // `observer` gets the revoked names whenever their record is loaded.
-  void set_revocation_observer(std::function<void(std::set<std::string>)> observer) {
+  // `observer` gets the record whenever it is loaded; an absent one is empty.
+  void set_revocation_observer(std::function<void(proto::RevocationRecord)> observer) {
     revocation_observer_ = std::move(observer);
   }
+  // Passes the record in `entry` to the observer, unless it is unparsable.
+  Status apply_revocations(const KeyValue& entry);
 
  private:
   struct Records {
@@ -100,7 +103,6 @@ class MetadataCache {
   Status apply_volume(const KeyValue& entry);
   Status apply_image(const KeyValue& entry);
   void record_removal(std::uint64_t id);
-  Status apply_revocations(const KeyValue& entry);
   Status apply_node(const KeyValue& entry);
 
   EventLoop& loop_;
@@ -111,8 +113,7 @@ class MetadataCache {
   Status watch_error_;
   std::optional<TimePoint> first_failure_time_;
   Condition progress_;
-  std::function<void(std::set<std::string>)> revocation_observer_;
-  Revision revocation_revision_ = 0;  // A rolled-back etcd reinstates no name.
+  std::function<void(proto::RevocationRecord)> revocation_observer_;
   CoalescedRead synchronization_{[this] { return wait_for_store_revision(); }};
   Future<> follow_task_;
 };

@@ -1,5 +1,7 @@
 #include "manager/transfers/transfer_commands.h"
 
+#include <algorithm>
+
 #include "manager/command_binding.h"
 #include "manager/snapshots/snapshot_exports.h"
 #include "manager/volumes/attachment.h"
@@ -15,6 +17,7 @@ namespace api = admin::v1;
 using ExportRecord = proto::SnapshotExportRecord;
 
 constexpr Duration kPingTimeout = std::chrono::seconds(2);
+constexpr int kMaxRandomHostCount = 3;
 
 std::vector<ExportRecord> list_transfer_exports(const ManagerContext& context,
                                                 std::uint64_t snapshot_id) {
@@ -30,12 +33,13 @@ bool is_usable_host(const proto::NodeRecord* node) {
          !node->is_draining();
 }
 
-// Returns `requested_host` unless it is empty. Otherwise it prefers `candidates` to a random host.
-Future<Result<std::string>> choose_host(ManagerContext& context, std::string requested_host,
+// Returns the requested host, if any. Otherwise it prefers `candidates` to a random host.
+Future<Result<std::string>> choose_host(ManagerContext& context,
+                                        const api::OpenTransferRequest& request,
                                         std::vector<std::string> candidates) {
-  if (!requested_host.empty()) {
-    CO_RETURN_IF_ERROR(validate_name("host", requested_host));
-    co_return requested_host;
+  if (!request.host().empty()) {
+    CO_RETURN_IF_ERROR(validate_name("host", request.host()));
+    co_return request.host();
   }
   std::vector<std::string> hosts;
   for (const auto& [name, node] : context.cache.get_nodes()) {
@@ -43,8 +47,21 @@ Future<Result<std::string>> choose_host(ManagerContext& context, std::string req
       hosts.push_back(name);
     }
   }
-  if (!hosts.empty()) {
-    candidates.push_back(hosts[context.loop.generate_random() % hosts.size()]);
+  const auto is_avoided = [&](const std::string& name) {
+    return std::ranges::count(request.avoided_hosts(), name) > 0;
+  };
+  std::erase_if(candidates, is_avoided);
+  std::vector<std::string> avoided_hosts;
+  std::ranges::copy_if(hosts, std::back_inserter(avoided_hosts), is_avoided);
+  std::erase_if(hosts, is_avoided);
+  // Each failed ping leads to the next, and an avoided host may be the only one that answers.
+  for (int count = 0; count < kMaxRandomHostCount && !hosts.empty(); ++count) {
+    std::swap(hosts[context.loop.generate_random() % hosts.size()], hosts.back());
+    candidates.push_back(std::move(hosts.back()));
+    hosts.pop_back();
+  }
+  if (!avoided_hosts.empty()) {
+    candidates.push_back(avoided_hosts[context.loop.generate_random() % avoided_hosts.size()]);
   }
   for (const std::string& name : candidates) {
     if (const proto::NodeRecord* node = context.cache.find_node(name); is_usable_host(node)) {
@@ -69,7 +86,7 @@ Future<Result<api::OpenTransferResponse>> open_snapshot_transfer(
   for (const ExportRecord& record : list_transfer_exports(context, request.id())) {
     candidates.push_back(record.host());
   }
-  const auto host = co_await choose_host(context, request.host(), candidates);
+  const auto host = co_await choose_host(context, request, candidates);
   CO_RETURN_IF_ERROR(host);
   api::AttachSnapshotRequest attachment;
   attachment.set_name(request.name());
@@ -82,6 +99,10 @@ Future<Result<api::OpenTransferResponse>> open_snapshot_transfer(
   record->set_is_transfer(true);
   const auto started = co_await start_snapshot_export(operation, *record);
   CO_RETURN_IF_ERROR(started);
+  // A new revision keeps the record from expiring.
+  const std::string key = make_snapshot_export_key(record->host(), get_export_name(*record));
+  const Result<ExportRecord> renewed = co_await context.records.write_record(key, *record);
+  CO_RETURN_IF_ERROR(renewed);
   api::OpenTransferResponse response;
   response.set_host(*host);
   response.set_address(get_export_endpoint(context, *record).address);
@@ -103,7 +124,7 @@ Future<Result<api::OpenTransferResponse>> open_staging_transfer(
     CO_RETURN_IF_ERROR(name);
   }
   const std::vector<std::string> candidates{volume->get_record().attachment().host()};
-  const auto host = co_await choose_host(context, request.host(), candidates);
+  const auto host = co_await choose_host(context, request, candidates);
   CO_RETURN_IF_ERROR(host);
   api::AttachVolumeRequest attachment;
   attachment.set_name(request.name());

@@ -354,7 +354,7 @@ Future<Result<admin::v1::Volume>> try_create_volume(Operation& operation,
       co_return operation.make_superseded_error("deleted volume " + request.name());
     }
     if (!request.is_unencrypted()) {
-      const Result<std::uint64_t> master_key_id = co_await select_master_key(operation.context);
+      const Result<std::uint64_t> master_key_id = co_await select_master_key(operation);
       CO_RETURN_IF_ERROR(master_key_id);
       record.set_master_key_id(*master_key_id);
     }

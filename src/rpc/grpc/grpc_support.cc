@@ -95,6 +95,13 @@ PeerIdentity get_grpc_peer(const grpc::ServerContextBase& context) {
   return certificate ? get_certificate_identity(*certificate) : PeerIdentity();
 }
 
+std::string get_grpc_peer_chain(const grpc::ServerContextBase& context) {
+  // On a server, the chain lacks the client's own certificate.
+  const auto properties = context.auth_context();
+  return find_peer_property(properties.get(), GRPC_X509_PEM_CERT_PROPERTY_NAME) +
+         find_peer_property(properties.get(), GRPC_X509_PEM_CERT_CHAIN_PROPERTY_NAME);
+}
+
 std::optional<std::chrono::seconds> get_server_certificate_lifetime(
     const GrpcCredentials& credentials, const grpc::ClientContext& context) {
   // On a client, the chain begins with the server's own certificate.

@@ -40,6 +40,9 @@ Result<std::unique_ptr<grpc::Server>> start_grpc_server(const GrpcCredentials& c
 // The name and role in the client's certificate; empty if it has none.
 PeerIdentity get_grpc_peer(const grpc::ServerContextBase& context);
 
+// The client's certificate and the intermediate authorities that it has sent, in PEM.
+std::string get_grpc_peer_chain(const grpc::ServerContextBase& context);
+
 // Includes the authorities. Call it after the call has ended. Empty if it did not reach the server.
 std::optional<std::chrono::seconds> get_server_certificate_lifetime(
     const GrpcCredentials& credentials, const grpc::ClientContext& context);

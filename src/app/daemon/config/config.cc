@@ -264,6 +264,12 @@ ManagerConfig read_manager(const ConfigTable& root) {
                            "admin_listen_address", parse_address),
                        .etcd_members = read_endpoints(root, "etcd"),
                        .master_key = read_master_key(root.read_table("master_key"))};
+  // Under systemd the configuration's directory is read-only, and this variable names another.
+  const char* unit_directory = std::getenv("STATE_DIRECTORY");  // NOLINT(concurrency-mt-unsafe)
+  config.state_directory = unit_directory != nullptr
+                               ? std::filesystem::path(unit_directory) / config.node.name
+                               : *root.make_path_parser()("state-" + config.node.name);
+  read_override(root, "state_directory", config.state_directory, root.make_path_parser());
   const ConfigTable table = root.read_table("placement");
   stripe::ControllerOptions& placement = config.placement;
   read_override(table, "eviction_delay", placement.eviction_delay, parse_duration);

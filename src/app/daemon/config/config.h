@@ -82,6 +82,7 @@ struct ManagerConfig {
   std::vector<Endpoint> etcd_members;
   stripe::ControllerOptions placement;
   MasterKeyOptions master_key;
+  std::filesystem::path state_directory;  // Holds the revocations.
 };
 
 struct ClientConfig {
