@@ -127,8 +127,8 @@ class BackupWriter {
                  std::ranges::upper_bound(*snapshots, report_.manifest.snapshot_time(), {},
                                           &Manifest::snapshot_time));
     for (const Manifest& snapshot : *snapshots) {
-      const auto entry = 
- entries_by_snapshot.find(repository_.make_entry(snapshot).get_snapshot_part());
+      const auto entry =
+          entries_by_snapshot.find(repository_.make_entry(snapshot).get_snapshot_part());
       if (entry == entries_by_snapshot.end() ||
           snapshot.size_bytes() > report_.manifest.size_bytes()) {
         continue;

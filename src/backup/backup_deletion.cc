@@ -181,7 +181,8 @@ Result<bool> remove_entry(const Repository& repository, const BackupEntry& entry
   return !cancellation.is_ok();
 }
 
-// Returns the entries that have `name`, each with its listed state. That of a cancelled one is empty.
+// Returns the entries that have `name`, each with its listed state. That of a cancelled one is
+// empty.
 Result<std::map<BackupEntry, std::string>> find_entry_states(const Repository& repository,
                                                              const std::string& name) {
   std::map<BackupEntry, std::string> states;
@@ -196,8 +197,8 @@ Result<std::map<BackupEntry, std::string>> find_entry_states(const Repository& r
       return states;
     }
   }
-  for (const auto& [directory, state] : {std::pair(kIncompleteDirectory, "incomplete"),
-                                         std::pair(kCompleteDirectory, "complete")}) {
+  for (const auto& [directory, state] :
+       {std::pair(kIncompleteDirectory, "incomplete"), std::pair(kCompleteDirectory, "complete")}) {
     const auto entries = repository.list_entries(directory, name);
     RETURN_IF_ERROR(entries);
     for (const BackupEntry& entry : *entries) {
@@ -221,10 +222,11 @@ Status require_single_backup(const std::string& name,
     }
   }
   if (backups.size() > 1) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "{} backups are named {}, so none was deleted; see `twinblk backup list`, and "
-                      "pass {}",
-                      backups.size(), name, fmt::join(choices, " or "));
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "{} backups are named {}, so none was deleted; see `twinblk backup list`, and "
+        "pass {}",
+        backups.size(), name, fmt::join(choices, " or "));
   }
   return {};
 }

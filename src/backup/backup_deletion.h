@@ -32,8 +32,8 @@ struct DeletionReport {
 Result<bool> delete_entries(const Repository& repository, const std::vector<BackupEntry>& entries);
 
 // Deletes one backup, even if it is incomplete or damaged, or the repository is full. `name` is
-// VOLUME@SNAPSHOT or the key of a damaged manifest. It fails if several backups have the name, unless
-// `id` is the BackupEntry::snapshot_id of one.
+// VOLUME@SNAPSHOT or the key of a damaged manifest. It fails if several backups have the name,
+// unless `id` is the BackupEntry::snapshot_id of one.
 Result<DeletionReport> delete_backup(const Repository& repository, const std::string& name,
                                      std::string_view id = "");
 

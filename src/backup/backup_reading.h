@@ -26,7 +26,7 @@ Status read_backup(const Repository& repository, const proto::BackupManifest& ma
 struct BackupListing {
   std::string state;  // "complete", "incomplete" or "damaged".
   proto::BackupManifest
-      manifest;  // Without regions. If it is damaged, its name is the object's key.
+      manifest;    // Without regions. If it is damaged, its name is the object's key.
   std::string id;  // BackupEntry::snapshot_id.
 };
 

@@ -93,9 +93,9 @@ Result<Repository> Repository::open_repository(ObjectStore& store, std::string_v
 
 BackupEntry Repository::make_entry(const proto::BackupManifest& manifest) const {
   BackupEntry entry{key.compute_id("name " + manifest.name()),
-          key.compute_id(fmt::format("volume {}", manifest.volume_id())),
-          key.compute_id(fmt::format("snapshot {} {} {}", manifest.volume_id(),
-                                     manifest.snapshot_id(), manifest.snapshot_time()))};
+                    key.compute_id(fmt::format("volume {}", manifest.volume_id())),
+                    key.compute_id(fmt::format("snapshot {} {} {}", manifest.volume_id(),
+                                               manifest.snapshot_id(), manifest.snapshot_time()))};
   if (manifest.instance() != 0) {
     entry.snapshot_id = fmt::format("{}{:016x}", entry.get_snapshot_part(), manifest.instance());
   }
@@ -161,9 +161,10 @@ Result<BackupEntry> Repository::find_backup(std::string_view name, std::string_v
     snapshots.insert(backup.entry.get_snapshot_part());
   }
   if (snapshots.size() != 1) {
-    return make_error(ErrorCode::kNotFound,
-                      "the repository has {} complete backups named {}; see `twinblk backup list`{}",
-                      snapshots.size(), name, snapshots.empty() ? "" : ", and pass --id");
+    return make_error(
+        ErrorCode::kNotFound,
+        "the repository has {} complete backups named {}; see `twinblk backup list`{}",
+        snapshots.size(), name, snapshots.empty() ? "" : ", and pass --id");
   }
   return backups->back().entry;
 }
@@ -174,7 +175,8 @@ Result<bool> Repository::has_object(const std::string& object_key) const {
     return false;
   }
   // A corrupt one is too large to be read.
-  return status.is_ok() || status.get_code() == ErrorCode::kCorruption ? Result<bool>(true) : status;
+  return status.is_ok() || status.get_code() == ErrorCode::kCorruption ? Result<bool>(true)
+                                                                       : status;
 }
 
 // Only the password's holder can hide a backup.

@@ -1,80 +1,9 @@
-#include <gmock/gmock.h>
-
-#include <atomic>
-#include <random>
-
-#include "backup/backup_deletion.h"
-#include "backup/memory_fixture.h"
+#include "backup/repository_fixture.h"
 
 namespace twinblk::backup {
 namespace {
 
 using testing::HasSubstr;
-
-class RepositoryTest : public testing::Test {
- protected:
-  void add_snapshot() {
-    BlockValues values = history_.empty() ? BlockValues() : history_.back();
-    for (int count = 0; count < 12; ++count) {
-      const std::uint64_t offset = kRegionBytes - 8 * kBlockSize + random_() % 16 * kBlockSize;
-      values[offset] = static_cast<char>(1 + random_() % 100);
-      if (random_() % 4 == 0) {
-        values.erase(offset);
-      }
-    }
-    history_.push_back(values);
-  }
-
-  Result<CreationReport> create_numbered_backup(std::size_t index) {
-    MemorySnapshot snapshot(history_, index);
-    return create_backup(repository_, snapshot, /*is_full=*/false, ignore_progress);
-  }
-
-  Status delete_numbered_backup(std::size_t index) {
-    return delete_backup(repository_, fmt::format("vm@{}", index)).get_status();
-  }
-
-  // Returns the names of the complete backups.
-  std::set<std::string> check_complete_backups() {
-    std::set<std::string> names;
-    const auto listings = list_backups(repository_, "");
-    for (const auto& [state, manifest] : *listings) {
-      if (state == "complete") {
-        const Result<BlockValues> values = read_block_values(repository_, manifest.name());
-        EXPECT_TRUE(values.is_ok() && *values == history_[std::stoul(manifest.snapshot_id())])
-            << manifest.name() << ": " << values.get_status().get_message();
-        names.insert(manifest.name());
-      }
-    }
-    return names;
-  }
-
-  // Calls `interrupt` before the request with `request_index`. Returns false if there was none.
-  bool run_interrupted(int request_index, const std::function<void()>& run_command,
-                       const std::function<Status()>& interrupt) {
-    std::atomic<int> request_count = 0;
-    store_.before_request = [&] {
-      return request_count++ == request_index ? interrupt() : Status();
-    };
-    run_command();
-    store_.before_request = [] { return Status(); };
-    return request_count > request_index;
-  }
-
-  // Leaves two snapshots, and a backup of the first.
-  void reset_repository() {
-    while (history_.size() < 2) {
-      add_snapshot();
-    }
-    store_.objects.clear();
-    ASSERT_TRUE(create_numbered_backup(0).is_ok());
-  }
-
-  std::mt19937 random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
-  std::vector<BlockValues> history_;
-  MemoryStore store_;
-  Repository repository_{store_, RepositoryKey("secret")};
-};
 
 TEST_F(RepositoryTest, RandomCreationsAndDeletionsKeepOtherBackupsAndLeaveNoObject) {
   std::set<std::string> expected_names;
@@ -170,7 +99,9 @@ TEST_F(RepositoryTest, CreationWhileDeletionIsPausedAtAnyRequestKeepsItsObjects)
 
 TEST_F(RepositoryTest, VerificationNamesEachChangedTruncatedOrExchangedObject) {
   reset_repository();
-  const auto originals = store_.objects;
+  auto originals = store_.objects;
+  // No backup needs its group's roster.
+  std::erase_if(originals, [](const auto& object) { return object.first.starts_with("rosters/"); });
   std::string other_object = originals.rbegin()->second;
   for (const auto& [key, original] : originals) {
     std::string changed = original;

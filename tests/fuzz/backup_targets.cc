@@ -21,7 +21,14 @@ const std::map<std::string, std::string>& get_seed_objects() {
     const std::vector<BlockValues> history{
         {{2 * kRegionBytes, 1}, {3 * kRegionBytes - kBlockSize, 2}}};
     MemorySnapshot snapshot(history, 0);
-    CHECK(create_backup({store, get_key()}, snapshot, /*is_full=*/true, ignore_progress).is_ok());
+    // A resumed creation keeps its instance, so the ids and their order are not random.
+    const Repository repository(store, get_key());
+    const proto::BackupManifest& description = snapshot.get_description();
+    const BackupEntry entry = repository.make_entry(description);
+    CHECK(repository.write_message(entry.make_key(kIncompleteDirectory), description).is_ok());
+    CHECK(create_backup(repository, snapshot, /*is_full=*/false, ignore_progress).is_ok());
+    store.objects.erase(entry.make_key(kRetriedDirectory));
+    store.objects.erase(kRosterDirectory + entry.group);
     return store.objects;
   }();
   return objects;

@@ -100,10 +100,10 @@ Status run_verification(const Invocation& invocation, const Repository& reposito
   const auto report = verify_backups(repository, arguments.name, show_progress("verifying"));
   RETURN_IF_ERROR(report);
   if (!report->problems.empty()) {
-    return make_error(
-        ErrorCode::kCorruption,
-        "{}\nRecover these objects, or repeat `backup create` with --full for each of these backups whose snapshot exists, and delete the others",
-        fmt::join(report->problems, "\n"));
+    return make_error(ErrorCode::kCorruption,
+                      "{}\nRecover these objects, or repeat `backup create` with --full for each "
+                      "of these backups whose snapshot exists, and delete the others",
+                      fmt::join(report->problems, "\n"));
   }
   const Json value{{"backup_count", report->backup_count},
                    {"verified_bytes", report->verified_bytes}};
@@ -153,8 +153,9 @@ Status run_with_repository(BackupAction action, const std::shared_ptr<BackupArgu
   const auto store = backup::open_object_store(
       arguments->repository_url, std::chrono::steady_clock::now() + invocation.timeout);
   RETURN_IF_ERROR(store);
-  const auto repository =
-      Repository::open_repository(**store, *password, arguments->is_creation && !arguments->needs_existing_repository, arguments->is_creation);
+  const auto repository = Repository::open_repository(
+      **store, *password, arguments->is_creation && !arguments->needs_existing_repository,
+      arguments->is_creation);
   RETURN_IF_ERROR(repository);
   return action(invocation, *repository, *arguments);
 }

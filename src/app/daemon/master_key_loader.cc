@@ -59,9 +59,9 @@ Result<std::string> read_vault_secret(const MasterKeyOptions& options, HttpClien
                 [](unsigned char character) { return character <= ' ' || character > '~'; });
   const Result<HttpResponse> response =
       send_vault_request(client, {.url = options.vault_url,
-                                 .headers = {"X-Vault-Token: " + *token},
-                                 .max_response_bytes = 64 * kKiB,
-                                 .ca_file = options.vault_ca_certificate});
+                                  .headers = {"X-Vault-Token: " + *token},
+                                  .max_response_bytes = 64 * kKiB,
+                                  .ca_file = options.vault_ca_certificate});
   if (!response.is_ok()) {
     return make_error(response.get_status().get_code(), "Vault has not answered: {}",
                       response.get_status().get_message());
@@ -188,10 +188,9 @@ Result<std::uint64_t> append_master_key(const std::filesystem::path& path) {
     *text += (text->ends_with('\n') ? "" : "\n") + format_master_key(secret);
     return write_contents(descriptor, path, *text);
   };
-  RETURN_IF_ERROR(
-      create_file_atomically(std::filesystem::weakly_canonical(std::filesystem::absolute(path)),
-                             0600, exists ? ExistingFile::kReplace : ExistingFile::kKeep,
-                             write_keys));
+  RETURN_IF_ERROR(create_file_atomically(
+      std::filesystem::weakly_canonical(std::filesystem::absolute(path)), 0600,
+      exists ? ExistingFile::kReplace : ExistingFile::kKeep, write_keys));
   return compute_master_key_id(secret);
 }
 

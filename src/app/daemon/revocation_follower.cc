@@ -18,7 +18,8 @@ constexpr const char* kFileName = "revocations.pb";
 constexpr Duration kPollInterval = std::chrono::seconds(3);
 constexpr Duration kPollTimeout = std::chrono::seconds(2);
 
-// Each call has a thread of its own, because the disk may hang. The highest `change_number` remains.
+// Each call has a thread of its own, because the disk may hang. The highest `change_number`
+// remains.
 void store_revocations(const std::filesystem::path& path, const proto::RevocationRecord& record,
                        std::uint64_t change_number) {
   static std::mutex mutex;

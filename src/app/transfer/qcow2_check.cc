@@ -40,8 +40,8 @@ class Qcow2Checker {
     const std::uint64_t l1_bytes = 8 * read_big_endian(*header, 36, 4);
     if ((features & kCorruptFeature) != 0 || cluster_bits_ < 9 || cluster_bits_ > 21 ||
         l1_bytes > kMaxL1TableBytes) {
-      return make_error(ErrorCode::kCorruption,
-                        "{} is a corrupt qcow2 image; see `qemu-img check`", path_);
+      return make_error(ErrorCode::kCorruption, "{} is a corrupt qcow2 image; see `qemu-img check`",
+                        path_);
     }
     const Result<std::string> l1_table = read_range(read_big_endian(*header, 40, 8), l1_bytes);
     RETURN_IF_ERROR(l1_table);

@@ -80,6 +80,7 @@ Status fill_and_publish(TransferSession& session, const StagingOptions& options,
 
 Status create_filled_volume(TransferSession& session, const StagingOptions& options,
                             const std::function<Status(TransferClient&)>& write_contents) {
+  RETURN_IF_ERROR(refuse_staging_name(options.volume.name()));
   RETURN_IF_ERROR(require_unused_name(session, options.volume.name()));
   std::random_device random;
   const std::string prefix =

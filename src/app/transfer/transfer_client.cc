@@ -59,7 +59,8 @@ class TransferClient::NetworkThread {
     loop_->post([&, result] {
       auto call = client_->call<proto::TransferResponse>(
           endpoint, request, kCallOptions, payload.is_empty() ? BufferList() : BufferList{payload});
-      tasks_->add_task(forward_result(limit_duration(*loop_, timeout, std::move(call)), is_stalled, result));
+      tasks_->add_task(
+          forward_result(limit_duration(*loop_, timeout, std::move(call)), is_stalled, result));
     });
     return result->get_future().get();
   }
@@ -167,7 +168,8 @@ void TransferClient::avoid_host(const std::string& host) {
   }
 }
 
-Result<TransferClient::Route> TransferClient::get_route(const Route& failed_route, bool is_host_suspect) {
+Result<TransferClient::Route> TransferClient::get_route(const Route& failed_route,
+                                                        bool is_host_suspect) {
   const std::lock_guard lock(mutex_);
   if (session_.get_remaining_time() <= Duration::zero()) {
     return make_error(ErrorCode::kTimeout,
@@ -193,7 +195,8 @@ Result<Buffer> TransferClient::call_host(Request request, const Buffer& payload)
     const Endpoint endpoint{(*route)->host(), (*route)->address()};
     request.mutable_selection()->set_export_instance((*route)->export_instance());
     Result<Buffer> result = threads_[call_count_++ % threads_.size()]->call_host(
-        endpoint, request, payload, session_.get_remaining_time(), [&] { return is_stalled(start_time); });
+        endpoint, request, payload, session_.get_remaining_time(),
+        [&] { return is_stalled(start_time); });
     const ErrorCode code = result.get_status().get_code();
     if (code != ErrorCode::kUnavailable && code != ErrorCode::kTimeout &&
         code != ErrorCode::kFenced) {

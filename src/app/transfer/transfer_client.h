@@ -26,7 +26,8 @@ class TransferSession {
     // The minimum lets a command that has timed out release what it holds.
     constexpr Duration kMinTimeout = std::chrono::seconds(2);
     const std::lock_guard lock(mutex_);
-    return client_.call<Response>(request, std::clamp(get_remaining_time(), kMinTimeout, max_timeout));
+    return client_.call<Response>(request,
+                                  std::clamp(get_remaining_time(), kMinTimeout, max_timeout));
   }
   Duration get_remaining_time() const { return deadline_ - std::chrono::steady_clock::now(); }
   const TlsOptions& get_tls() const { return tls_; }

@@ -103,10 +103,13 @@ class HeldVolume final : public CommittingVolume {
       CO_RETURN_IF_ERROR(volume_->get_failure());
       volume_->set_closed_groups(clients_.groups.list_closed_groups());
       const RootState state = make_root_state();
-      if (state.version != known.version || state.host_share_bytes != known.host_share_bytes) {
+      const bool is_applying = volume_->is_applying_commit();
+      if (!is_applying &&
+          (state.version != known.version || state.host_share_bytes != known.host_share_bytes)) {
         co_return state;
       }
-      Future<CommitState> commit = volume_->wait_for_commit(known.version);
+      Future<CommitState> commit =
+          volume_->wait_for_commit(is_applying ? RootVersion() : known.version);
       Future<> group_change = clients_.groups.wait_for_change();
       co_await wait_for_any(commit, group_change);
     }

@@ -70,12 +70,14 @@ Future<Result<StoredStripe>> write_in_own_stripes(VolumeContext& context,
 Future<Status> publish_record(VolumeContext& context, const proto::Root& root,
                               const LoadedCommitRecord& loaded, const Overlay& changes,
                               CatalogPointer catalog) {
+  context.applied_version = get_root_version(context.root);
   const Status status = co_await context.publish_root(root);
   CO_RETURN_IF_ERROR(status);
   if (catalog) {
     context.set_catalog(std::move(catalog));
   }
   co_await apply_overlay(context.loop, changes, context.committed);
+  context.applied_version.reset();
   context.add_record(loaded);
   context.update_memory_usage();
   co_return Status{};

@@ -96,7 +96,8 @@ class OpenStripeVolume final : public StripeVolume {
   Status get_failure() const override { return context_.failure; }
 
   Future<CommitState> wait_for_commit(RootVersion version) override {
-    while (get_root_version(context_.root) <= version && context_.failure.is_ok()) {
+    while ((get_root_version(context_.root) <= version || is_applying_commit()) &&
+           context_.failure.is_ok()) {
       co_await context_.changed.wait();
     }
     co_return get_commit_state();
@@ -118,6 +119,10 @@ class OpenStripeVolume final : public StripeVolume {
     const std::uint64_t size_bytes =
         context_.stripes.get_totals().plaintext_page_count * kBlockSize;
     return context_.tree ? std::optional(size_bytes) : std::nullopt;
+  }
+
+  bool is_applying_commit() const override {
+    return context_.applied_version && *context_.applied_version != get_root_version(context_.root);
   }
 
   void record_anchor(RootVersion version) override {

@@ -127,6 +127,8 @@ class StripeVolume {
   virtual void encrypt_plaintext_stripes(const VolumeKey& key) = 0;
   // Of those stripes. Nothing until the map is loaded.
   virtual std::optional<std::uint64_t> get_plaintext_bytes() const = 0;
+  // True while that count and get_usage() do not reflect the root's commit yet.
+  virtual bool is_applying_commit() const = 0;
 
   virtual VolumeUsage get_usage() const = 0;
 

@@ -115,6 +115,8 @@ struct VolumeContext {
   std::map<std::uint64_t, std::uint32_t> read_counts;  // Of reads in progress, by generation.
 
   std::set<GroupId> closed_groups;
+  // While a record is published: the last version that the overlay and the stripe table reflect.
+  std::optional<RootVersion> applied_version;
   std::optional<BlockCipher> cipher;    // If present, relocation encrypts plaintext blocks.
   std::uint64_t guest_block_count = 0;  // Written since the volume was opened.
   // While collection is behind, the blocks that may be staged before it frees more.

@@ -22,7 +22,8 @@ class ObjectStore {
 
   // Fails with kNotFound if it does not exist.
   virtual Result<std::string> read_object(const std::string& key) = 0;
-  // Fails with kAlreadyExists if it exists and is to be kept, and with kNoSpace if the store is full.
+  // Fails with kAlreadyExists if it exists and is to be kept, and with kNoSpace if the store is
+  // full.
   virtual Status write_object(const std::string& key, std::string_view contents,
                               ExistingFile existing_object) = 0;
   // Succeeds if it does not exist.

@@ -39,8 +39,8 @@ Status convert_response(const HttpRequest& request, const HttpResponse& response
     code = ErrorCode::kAlreadyExists;
   } else if (status_code == 507 || name.ends_with("QuotaExceeded")) {
     code = ErrorCode::kNoSpace;
-  } else if ((status_code >= 500 && status_code != 501) || status_code == 408 || status_code == 409 || status_code == 429 ||
-             name == "RequestTimeout") {
+  } else if ((status_code >= 500 && status_code != 501) || status_code == 408 ||
+             status_code == 409 || status_code == 429 || name == "RequestTimeout") {
     code = ErrorCode::kUnavailable;
   }
   return make_error(code, "{} {}: HTTP status {} {}: {:.200}", request.method, request.url,

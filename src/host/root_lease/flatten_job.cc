@@ -215,7 +215,8 @@ Future<Status> FlattenJob::encrypt_plaintext_extents(std::vector<Extent>& extent
     }
     const std::shared_ptr<BlockCipher> cipher = keys.find_cipher(key_id);
     if (cipher == nullptr) {
-      co_return make_error(ErrorCode::kUnavailable, "its plaintext blocks need the volume's key: {}",
+      co_return make_error(ErrorCode::kUnavailable,
+                           "its plaintext blocks need the volume's key: {}",
                            keys.get_fetch_error().is_ok() ? "no manager has answered"
                                                           : keys.get_fetch_error().get_message());
     }

@@ -12,7 +12,7 @@ constexpr Duration kCountRetryInterval = std::chrono::milliseconds(200);
 EncryptionSession::EncryptionSession(LeaseScope& scope, CommitQueue& commit_queue,
                                      CommittingVolume& volume, const RootState& root,
                                      const std::optional<RootState>& current_root,
- Sequence recovered_sequence)
+                                     Sequence recovered_sequence)
     : scope_(scope),
       commit_queue_(commit_queue),
       volume_(volume),

@@ -16,7 +16,7 @@ class EncryptionSession {
   // recovered log ends at `recovered_sequence`, and any of its records may be plaintext.
   EncryptionSession(LeaseScope& scope, CommitQueue& commit_queue, CommittingVolume& volume,
                     const RootState& root, const std::optional<RootState>& current_root,
- Sequence recovered_sequence);
+                    Sequence recovered_sequence);
 
   // False while the key of the acquired root is missing. A key that arrives later delays no write.
   bool is_ready() const { return initial_key_id_ == 0 || commit_queue_.get_cipher() != nullptr; }

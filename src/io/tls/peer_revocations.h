@@ -18,7 +18,8 @@ struct PeerTrust {
   std::chrono::sys_seconds expiry_time = std::chrono::sys_seconds::max();  // Of any in the chain.
 };
 
-// Replaces the set of removed authorities, and calls the watches of their peers and of expired ones.
+// Replaces the set of removed authorities, and calls the watches of their peers and of expired
+// ones.
 void end_untrusted_watches(std::set<std::string> removed_authority_ids);
 
 // Replaces the set of names, and calls the watches of the peers in it.

@@ -148,8 +148,7 @@ void ControlService::register_methods(RpcServer& server) {
   const auto add_method = [&]<typename Request, typename Response>(
                               std::vector<std::string> roles, Method<Request, Response> method) {
     server.register_method<Request, Response>(
-        std::move(roles),
-        std::bind_front(call_method<Request, Response>, this, &context_, method));
+        std::move(roles), std::bind_front(call_method<Request, Response>, this, &context_, method));
   };
   add_method({"host", "storage"}, &ControlService::register_shard);
   add_method({"host", "storage"}, &ControlService::get_node);

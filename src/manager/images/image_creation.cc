@@ -13,6 +13,7 @@
 #include "manager/volumes/root_changes.h"
 #include "manager/volumes/volume_catalog.h"
 #include "manager/volumes/volume_roots.h"
+#include "metadata/transfer.h"
 
 namespace twinblk {
 namespace {
@@ -175,6 +176,7 @@ Status check_existing_image(const Operation& operation, const proto::ImageRecord
 
 Future<Result<admin::v1::Image>> try_create_image(Operation& operation,
                                                   const admin::v1::CreateImageRequest& request) {
+  CO_RETURN_IF_ERROR(refuse_staging_name(request.volume_name()));
   Result<proto::ImageRecord> record = co_await read_image(operation.context, request.name());
   CO_RETURN_IF_ERROR(record);
   const std::uint64_t request_id =

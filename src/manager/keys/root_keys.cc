@@ -46,8 +46,8 @@ Future<std::uint64_t> read_root_master_key_id(ManagerContext& context, proto::Vo
   co_return volume.master_key_id();
 }
 
-// Call it after etcd shows that the volume may get a key, and before that key is wrapped. A rotation
-// then either waits for the volume, or began before this read of the source.
+// Call it after etcd shows that the volume may get a key, and before that key is wrapped. A
+// rotation then either waits for the volume, or began before this read of the source.
 Future<Status> reload_active_key(ManagerContext& context) {
   const Status status = co_await context.master_keys->reload_keys();
   CO_RETURN_IF_ERROR(status);

@@ -17,8 +17,8 @@ Future<Result<proto::Root>> read_volume_root(ManagerContext& context, std::uint6
                                              std::uint64_t root_group_id);
 
 // Reads the source, and returns the id of the master key for a new volume key; zero only without a
-// MasterKeySource. It fails if this manager seems to have another cluster's keys, and then sends the
-// client to another manager if one has the right ones.
+// MasterKeySource. It fails if this manager seems to have another cluster's keys, and then sends
+// the client to another manager if one has the right ones.
 Future<Result<std::uint64_t>> select_master_key(Operation& operation);
 // Fails if no manager can unwrap the volume's keys. Call it before a guest or a transfer comes to
 // depend on them.

@@ -203,6 +203,8 @@ Future<Status> accept_rollback_risk(ManagerContext& context, std::string host) {
     if (!abandon_host(volume, host)) {
       continue;
     }
+    const Status status = co_await reset_transfer_cursor(context, volume.name());
+    CO_RETURN_IF_ERROR(status);
     COUNT_PROBE("manager.rollback_risk_accepted");
     const Result<proto::VolumeRecord> stored =
         co_await context.records.write_record(make_volume_key(volume_id), std::move(volume));

@@ -164,6 +164,7 @@ Future<Status> publish_staging_volume(Operation& operation,
   RecordStore& records = operation.context.records;
   const std::string& name = request.volume_name();
   CO_RETURN_IF_ERROR(validate_name("volume", name));
+  CO_RETURN_IF_ERROR(refuse_staging_name(name));
   Result<proto::VolumeRecord> volume = co_await records.read_volume(request.id());
   CO_RETURN_IF_ERROR(volume);
   if (volume->name() == name) {
@@ -200,6 +201,19 @@ Future<Result<api::CloseTransferResponse>> try_close_transfer(
   const Status status = co_await closure;
   CO_RETURN_IF_ERROR(status);
   co_return api::CloseTransferResponse();
+}
+
+Future<Status> reset_transfer_cursor(ManagerContext& context, std::string volume_name) {
+  if (!is_staging_name(volume_name)) {
+    co_return Status();
+  }
+  const std::string key = make_name_key(volume_name);
+  auto name = co_await context.records.read_record<proto::NameRecord>(key);
+  if (name.is_ok() && name->transfer_cursor() != 0) {
+    name->clear_transfer_cursor();
+    name = co_await context.records.write_record(key, *name);
+  }
+  co_return name.get_status();
 }
 
 }  // namespace twinblk

@@ -11,4 +11,8 @@ Future<Result<admin::v1::OpenTransferResponse>> try_open_transfer(
 Future<Result<admin::v1::CloseTransferResponse>> try_close_transfer(
     Operation& operation, const admin::v1::CloseTransferRequest& request);
 
+// Call it before a volume may lose acknowledged writes. If it is a staging volume, a repeated
+// restore then writes everything again.
+Future<Status> reset_transfer_cursor(ManagerContext& context, std::string volume_name);
+
 }  // namespace twinblk

@@ -173,7 +173,8 @@ def test_incremental_backups_restore_alone_in_another_cluster(
     for name, expected in [("confidential@b", second), ("renamed@c", first)]:
         repository.verify_restore(name, expected, offset)
         repository.run_json("delete", name)
-    assert [path.name for path in repository.path.rglob("*") if path.is_file()] == ["config"]
+    assert {path.name for path in repository.path.rglob("*") if path.is_file()} == {
+        "config", "sentinel"}
     repository.password_path.write_text("wrong")
     assert "password is wrong" in repository.get_error("list")
 
@@ -236,7 +237,9 @@ def test_killed_backup_resumes_through_s3_errors_and_paged_listings(
     assert s3_proxy.continued_listing_count > 0
     repository.verify_restore(name, expected)
     assert repository.run_json("delete", name)["is_space_freed"]
-    assert len(list(scratch_directory.glob("s3/bucket/**/xl.meta"))) == 1
+    # The killed command's request for the manifest could still arrive, so a cancellation stays.
+    remaining_keys = [path.parent for path in scratch_directory.glob("s3/bucket/**/xl.meta")]
+    assert sorted(key.parent.name for key in remaining_keys) == ["a b&c", "backups", "cancelled"]
 
     assert "NoSuchBucket" in Repository(
         volume.cluster, scratch_directory, "s3://missing").get_error("list")

@@ -1,0 +1,91 @@
+"""Access that has ended stays ended: across a manager's restart, and on open connections."""
+
+import signal
+import tomllib
+from pathlib import Path
+
+import grpc
+
+from local_cluster import MIB, LocalCluster, run_twinblk, wait_until
+from test_access_control import connect_as, create_client_config, is_closed_within
+from test_security import install_certificate, replace_authorities
+
+
+def open_channel(cluster: LocalCluster, name: str, authorities: bytes) -> grpc.Channel:
+    config = tomllib.loads((cluster.directory / "manager0/node.toml").read_text())
+    credentials = grpc.ssl_channel_credentials(
+        authorities, (cluster.directory / f"{name}.key").read_bytes(),
+        (cluster.directory / f"{name}.crt").read_bytes())
+    return grpc.secure_channel(config["admin_listen_address"], credentials, [
+        ("grpc.ssl_target_name_override", "manager0"), ("grpc.enable_http_proxy", 0),
+        ("grpc.use_local_subchannel_pool", 1)])
+
+
+def start_call(channel: grpc.Channel, method: str, volume_name: str) -> grpc.Future:
+    """Field 1 of the request is the name."""
+    request = b"\x0a" + bytes([len(volume_name)]) + volume_name.encode()
+    return channel.unary_unary(f"/twinblk.admin.v1.Admin/{method}").future(request, timeout=60)
+
+
+def list_volume_names(cluster: LocalCluster) -> list[str]:
+    return [volume["name"] for volume in cluster.run_json("volume", "list")]
+
+
+def test_manager_that_missed_a_revocation_executes_no_call(unstarted_cluster: LocalCluster) -> None:
+    cluster = unstarted_cluster
+    cluster.start("--managers", 2)
+    cluster.create_volume(MIB, "victim")
+    create_client_config(cluster, "former", "admin")
+    cluster.kill_nodes(["manager0"])
+    cluster.run("certificate", "revoke", "former")
+    cluster.signal_nodes(["etcd0"], signal.SIGSTOP)
+    cluster.start_node("manager0")
+    log_path = cluster.directory / "manager0/node.log"
+    with open_channel(cluster, "former", (cluster.directory / "ca.crt").read_bytes()) as channel:
+        call = start_call(channel, "DeleteVolume", "victim")
+        wait_until(lambda: call.done() or "method=DeleteVolume" in log_path.read_text(),
+                   "the manager has the call")
+        cluster.signal_nodes(["etcd0"], signal.SIGCONT)
+        assert call.code() != grpc.StatusCode.OK
+    assert list_volume_names(cluster) == ["victim"]
+
+
+def test_manager_keeps_its_revocations_when_it_restarts_on_an_emptied_etcd(
+    cluster: LocalCluster
+) -> None:
+    cluster.create_volume(MIB)
+    config = create_client_config(cluster, "former", "admin")
+    cluster.run("certificate", "revoke", "former")
+    wait_until(lambda: any(b"former" in path.read_bytes() for path in
+                           cluster.directory.glob("manager0/*/revocations.pb")), "it is stored", 30)
+    cluster.kill_nodes(["etcd0", "manager0"])
+    cluster.erase_data_directory("etcd0")
+    cluster.start_node("etcd0")
+    cluster.start_node("manager0")
+    restore = run_twinblk("metadata", "restore", config=config, expected_exit_code=1)
+    assert "are revoked" in restore.stderr
+    cluster.run("metadata", "restore")
+    assert cluster.run_json("certificate", "list-revoked") == [{"name": "former"}]
+
+
+def test_replaced_authority_ends_open_connections(
+    cluster: LocalCluster, scratch_directory: Path
+) -> None:
+    cluster.create_volume(MIB, "victim")
+    create_client_config(cluster, "former", "admin")
+    cluster.run("certificate", "create-ca", "--directory", scratch_directory)
+    new_authority = (scratch_directory / "ca.crt").read_bytes()
+    both_authorities = (cluster.directory / "ca.crt").read_bytes() + new_authority
+    with (open_channel(cluster, "former", both_authorities) as channel,
+          connect_as(cluster, "host2", "storage0") as connection):
+        assert start_call(channel, "ShowVolume", "victim").code() == grpc.StatusCode.OK
+        replace_authorities(cluster, both_authorities)
+        for name, node in {**cluster.get_nodes(), "admin": {"role": "admin"}}.items():
+            install_certificate(cluster, name, node["role"], scratch_directory, 365)
+        assert not is_closed_within(connection, 0.1)
+        replace_authorities(cluster, new_authority)
+        assert is_closed_within(connection, 10)
+        wait_until(lambda: start_call(channel, "ShowVolume", "victim").code() != grpc.StatusCode.OK,
+                   "the old certificate is refused", 10)
+        assert start_call(channel, "DeleteVolume", "victim").code() != grpc.StatusCode.OK
+    assert list_volume_names(cluster) == ["victim"]
