@@ -167,6 +167,10 @@ Future<Result<bool>> try_rotate_volume(Operation& operation, const VolumeRotatio
     }
   }
   if (root->keys().empty()) {
+    if (volume->master_key_id() != 0 && !root->is_tombstone()) {
+      co_return Status(ErrorCode::kRefused,
+                       "it is encrypted, but its root has no key, so that root was rolled back");
+    }
     co_return false;
   }
   // The record changes only after an anchored commit (B5), so no accepted root needs the old key.

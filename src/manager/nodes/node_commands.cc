@@ -12,6 +12,7 @@
 #include "manager/nodes/revocation_commands.h"
 #include "manager/nodes/storage_loss.h"
 #include "manager/status/fleet_survey.h"
+#include "manager/transfers/transfer_commands.h"
 #include "metadata/lease/lease_transitions.h"
 #include "metadata/lease/witness_host.h"
 
