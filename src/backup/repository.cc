@@ -38,7 +38,7 @@ Result<std::vector<std::string>> list_directory(const Repository& repository,
 }
 
 Status create_sentinel(const Repository& repository) {
-  const std::string key = std::string(kCompleteDirectory) + kSentinelName;
+  const std::string key = fmt::format("{}{}", kCompleteDirectory, kSentinelName);
   const Result<bool> exists = repository.has_object(key);
   return !exists.is_ok() || *exists ? exists.get_status()
                                     : repository.write_message(key, proto::BackupDeletion());

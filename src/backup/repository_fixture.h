@@ -37,7 +37,7 @@ class RepositoryTest : public testing::Test {
   std::set<std::string> check_complete_backups() {
     std::set<std::string> names;
     const auto listings = list_backups(repository_, "");
-    for (const auto& [state, manifest] : *listings) {
+    for (const auto& [state, manifest, id] : *listings) {
       if (state == "complete") {
         const Result<BlockValues> values = read_block_values(repository_, manifest.name());
         EXPECT_TRUE(values.is_ok() && *values == history_[std::stoul(manifest.snapshot_id())])

@@ -1,4 +1,4 @@
-"""Master key files, managers whose keys differ, and a Vault that redirects, throttles or is slow."""
+"""Master key files, managers whose keys differ, and a Vault that redirects or is slow."""
 
 import http.server
 import json
