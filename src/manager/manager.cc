@@ -14,6 +14,7 @@
 #include "manager/images/image_creation.h"
 #include "manager/images/snapshot_references.h"
 #include "manager/keys/key_commands.h"
+#include "manager/keys/key_rotation.h"
 #include "manager/keys/key_states.h"
 #include "manager/keys/master_keys.h"
 #include "manager/nodes/connection_maintainer.h"

@@ -11,8 +11,6 @@ Future<Result<admin::v1::Volume>> try_encrypt_volume(
     Operation& operation, const admin::v1::EncryptVolumeRequest& request);
 Future<Result<admin::v1::ListMasterKeysResponse>> try_list_master_keys(
     Operation& operation, const admin::v1::ListMasterKeysRequest& request);
-Future<Result<admin::v1::RotateMasterKeyResponse>> try_rotate_master_key(
-    Operation& operation, const admin::v1::RotateMasterKeyRequest& request);
 
 // For the cluster's status: what would keep a manager from unwrapping a volume's keys.
 struct MasterKeyReport {

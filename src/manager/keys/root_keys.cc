@@ -8,6 +8,7 @@
 #include "manager/keys/key_states.h"
 #include "manager/keys/master_keys.h"
 #include "manager/snapshots/snapshot_exports.h"
+#include "manager/volumes/attachment.h"
 #include "manager/volumes/root_changes.h"
 #include "manager/volumes/volume_roots.h"
 #include "metadata/lease/migration_transitions.h"
@@ -154,6 +155,33 @@ Future<Result<proto::Root>> read_volume_root(ManagerContext& context, std::uint6
                          root_group_id);
   }
   co_return std::move(root);
+}
+
+Status require_key_source(const ManagerContext& context) {
+  return context.master_keys != nullptr
+             ? Status()
+             : Status(ErrorCode::kUnsupported, "this manager has no master key source");
+}
+
+Future<Status> store_master_key_id(Operation& operation, std::uint64_t volume_id,
+                                   std::uint64_t master_key_id) {
+  Result<proto::VolumeView> view = co_await operation.context.records.read_view(volume_id);
+  if (!view.is_ok() || view->volume().master_key_id() == master_key_id) {
+    co_return view.get_status();
+  }
+  view->mutable_volume()->set_master_key_id(master_key_id);
+  view->mutable_volume()->clear_pending_key_id();
+  Transaction transaction;
+  co_return co_await commit_volume(operation, *view, std::move(transaction));
+}
+
+Future<Status> store_pending_key_id(Operation& operation, std::uint64_t volume_id,
+                                    std::uint64_t key_id) {
+  Result<proto::VolumeView> view = co_await operation.context.records.read_view(volume_id);
+  CO_RETURN_IF_ERROR(view);
+  view->mutable_volume()->set_pending_key_id(key_id);
+  Transaction transaction;
+  co_return co_await commit_volume(operation, *view, std::move(transaction));
 }
 
 Future<Result<std::uint64_t>> select_master_key(Operation& operation) {

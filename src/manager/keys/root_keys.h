@@ -16,6 +16,14 @@ using WrappedKeys = google::protobuf::RepeatedPtrField<proto::WrappedKey>;
 Future<Result<proto::Root>> read_volume_root(ManagerContext& context, std::uint64_t volume_id,
                                              std::uint64_t root_group_id);
 
+Status require_key_source(const ManagerContext& context);
+// These change the volume's record. The first also clears the pending key.
+Future<Status> store_master_key_id(Operation& operation, std::uint64_t volume_id,
+                                   std::uint64_t master_key_id);
+// The lease holder then accepts only that key from a request that names the new record.
+Future<Status> store_pending_key_id(Operation& operation, std::uint64_t volume_id,
+                                    std::uint64_t key_id);
+
 // Reads the source, and returns the id of the master key for a new volume key; zero only without a
 // MasterKeySource. It fails if this manager seems to have another cluster's keys, and then sends
 // the client to another manager if one has the right ones.

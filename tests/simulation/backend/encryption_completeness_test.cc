@@ -52,6 +52,21 @@ TEST_F(EncryptionCompletenessTest, RotationCoversAnEncryptionWhoseRequestIsInFli
   }
 }
 
+TEST_F(EncryptionCompletenessTest, RotationDoesNotWrapTheKeysOfADeletedVolume) {
+  create_snapshot("source@a");
+  const admin::v1::OpenTransferRequest request = make_transfer_request("source@a");
+  ASSERT_OK(run_command(&Manager::open_transfer, request).get_status());
+  admin::v1::CloseTransferRequest closure;
+  closure.set_id(request.id());
+  ASSERT_OK(run_command(&Manager::close_transfer, closure).get_status());
+  delete_volume("source");
+  ASSERT_NE(read_record("source").id(), 0);
+  key_source->add_key();
+  const admin::v1::RotateMasterKeyResponse response = rotate_master_key();
+  EXPECT_THAT(response.problems(), testing::IsEmpty());
+  EXPECT_EQ(response.volume_count(), 0);
+}
+
 TEST_F(EncryptionCompletenessTest, SalvageWrapsItsKeysWithThePresentActiveKey) {
   lose_both_copies("source");
   simulator.run_for(1s);
