@@ -56,7 +56,9 @@ proto::MasterKeyState get_own_key_state(const ManagerContext& context) {
   }
   state.mutable_lost_ids()->Add(set.lost_ids.begin(), set.lost_ids.end());
   state.set_active_id(set.active_id);
-  state.set_load_error(std::string(context.master_keys->get_load_status().get_message()));
+  if (const Status& status = context.master_keys->get_load_status(); !status.is_ok()) {
+    state.set_load_error(std::string(status.get_message()));
+  }
   return state;
 }
 

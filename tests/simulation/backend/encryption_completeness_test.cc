@@ -55,10 +55,10 @@ TEST_F(EncryptionCompletenessTest, RotationCoversAnEncryptionWhoseRequestIsInFli
 TEST_F(EncryptionCompletenessTest, RotationDoesNotWrapTheKeysOfADeletedVolume) {
   create_snapshot("source@a");
   const admin::v1::OpenTransferRequest request = make_transfer_request("source@a");
-  ASSERT_OK(run_command(&Manager::open_transfer, request).get_status());
+  ASSERT_OK(get_status(run_command(&Manager::open_transfer, request)));
   admin::v1::CloseTransferRequest closure;
   closure.set_id(request.id());
-  ASSERT_OK(run_command(&Manager::close_transfer, closure).get_status());
+  ASSERT_OK(get_status(run_command(&Manager::close_transfer, closure)));
   delete_volume("source");
   ASSERT_NE(read_record("source").id(), 0);
   key_source->add_key();
@@ -73,7 +73,7 @@ TEST_F(EncryptionCompletenessTest, SalvageWrapsItsKeysWithThePresentActiveKey) {
   const std::uint64_t new_id = key_source->add_key();
   auto request = make_request<admin::v1::SalvageVolumeRequest>("source");
   request.set_target_name("copy");
-  ASSERT_OK(run_command(&Manager::salvage_volume, request).get_status());
+  ASSERT_OK(get_status(run_command(&Manager::salvage_volume, request)));
   EXPECT_EQ(read_record("copy").master_key_id(), new_id);
 }
 
@@ -81,7 +81,7 @@ TEST_F(EncryptionCompletenessTest, RotationIsRefusedWhileAVolumesRecordIsUnreada
   Transaction damage{.mutations = {{make_volume_key(read_record("source").id()), "damaged"}}};
   SimulatedMetadataStore store(cluster->get_metadata_server(), cluster->get_operator_loop());
   cluster->set_error_filter([](const Status&) { return true; });
-  ASSERT_OK(simulator.run_until_ready(store.commit(std::move(damage))).get_status());
+  ASSERT_OK(get_status(simulator.run_until_ready(store.commit(std::move(damage)))));
   admin::v1::RotateMasterKeyRequest request;
   request.set_master_key_id(format_master_key_id(key_source->add_key()));
   EXPECT_EQ(run_command(&Manager::rotate_master_key, request).get_status().get_code(),
@@ -91,8 +91,7 @@ TEST_F(EncryptionCompletenessTest, RotationIsRefusedWhileAVolumesRecordIsUnreada
 TEST_F(EncryptionCompletenessTest, FlattenOfADetachedCloneStoresNoPlaintext) {
   create_plaintext_volume();
   create_image("image", "plain");
-  ASSERT_OK(
-      run_command(&Manager::create_volume, make_clone_request("clone", "image")).get_status());
+  ASSERT_OK(get_status(run_command(&Manager::create_volume, make_clone_request("clone", "image"))));
   apply_command(&Manager::flatten_volume, "clone");
   EXPECT_THAT(list_stored_key_ids("clone"), ElementsAre(Ne(0)));
   const std::string holder = read_record("clone").lease().host();
@@ -133,11 +132,11 @@ TEST_F(EncryptionCompletenessTest, EncryptionWaitsForAClosedOrAbandonedTransfer)
     create_plaintext_volume();
     create_snapshot("plain@a");
     const admin::v1::OpenTransferRequest request = make_transfer_request("plain@a");
-    ASSERT_OK(run_command(&Manager::open_transfer, request).get_status());
+    ASSERT_OK(get_status(run_command(&Manager::open_transfer, request)));
     if (is_closed) {
       admin::v1::CloseTransferRequest closure;
       closure.set_id(request.id());
-      ASSERT_OK(run_command(&Manager::close_transfer, closure).get_status());
+      ASSERT_OK(get_status(run_command(&Manager::close_transfer, closure)));
     } else {
       simulator.run_for(40s);
     }
@@ -170,7 +169,7 @@ TEST_F(EncryptionCompletenessTest, AcceptedRollbackRiskRestartsARestore) {
   cluster->crash_node(cluster->get_node("host2"), CrashMode::kPowerLoss);
   auto removal = make_request<admin::v1::RemoveNodeRequest>("host2");
   removal.set_accept_rollback_risk(true);
-  ASSERT_OK(run_command(&Manager::remove_node, removal).get_status());
+  ASSERT_OK(get_status(run_command(&Manager::remove_node, removal)));
   request.clear_host();
   request.clear_cursor();
   EXPECT_EQ(run_command(&Manager::open_transfer, request)->cursor(), 0);
