@@ -12,6 +12,7 @@
 #include "manager/nodes/revocation_commands.h"
 #include "manager/nodes/storage_loss.h"
 #include "manager/status/fleet_survey.h"
+#include "manager/transfers/transfer_commands.h"
 #include "metadata/lease/lease_transitions.h"
 #include "metadata/lease/witness_host.h"
 
@@ -203,6 +204,8 @@ Future<Status> accept_rollback_risk(ManagerContext& context, std::string host) {
     if (!abandon_host(volume, host)) {
       continue;
     }
+    const Status status = co_await reset_transfer_cursor(context, volume.name());
+    CO_RETURN_IF_ERROR(status);
     COUNT_PROBE("manager.rollback_risk_accepted");
     const Result<proto::VolumeRecord> stored =
         co_await context.records.write_record(make_volume_key(volume_id), std::move(volume));
