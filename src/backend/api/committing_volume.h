@@ -30,6 +30,7 @@ struct RootState {
   std::optional<proto::ParentSnapshot> parent;
   std::optional<std::uint64_t> live_bytes;  // See VolumeUsage. Absent until the map is loaded.
   std::uint32_t key_id = 0;                 // Of new writes.
+  bool is_space_exhausted = false;          // See StorePolicy::is_exhausted.
 };
 
 struct ChangedRoot {
@@ -67,7 +68,7 @@ class CommittingVolume : public BackendVolume {
   virtual void encrypt_plaintext_stripes(const VolumeKey& key) = 0;
   // As StripeVolume::get_plaintext_bytes(). It reflects every completed commit_writes().
   virtual Future<std::optional<std::uint64_t>> count_plaintext_bytes() = 0;
-  // Completes when the version or the share differs from `known`. Collection commits too.
+  // Completes when the version or the free space differs from `known`. Collection commits too.
   virtual Future<Result<RootState>> wait_for_change(RootState known) = 0;
   // States that `version` is stored with the volume's trim point, which allows deletions (B7).
   virtual void record_anchor(RootVersion version) = 0;

@@ -97,6 +97,8 @@ class DriveStore {
   // Applies the updates atomically, in call order, and completes when they are durable. They use
   // reserved space (B8).
   virtual Future<Status> write_records(RecordUpdates updates) = 0;
+  // False if the remaining space of the records is needed for catch-up, groups and tombstones.
+  virtual bool has_space_for_new_root() const { return true; }
   // The durable records. A damaged record fails the drive; it never reads as absent or as older.
   virtual const std::map<std::string, std::string, std::less<>>& get_records() const = 0;
 };

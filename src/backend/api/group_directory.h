@@ -32,6 +32,7 @@ struct ClusterSpace {
   // The guest bytes that one host may have admitted and not yet destaged.
   std::uint64_t host_share_bytes = 0;
   double garbage_allowance = 0.5;  // See StorePolicy.
+  bool is_exhausted = false;       // See StorePolicy.
 };
 
 // One thread's copy of the drives and groups. It keeps what it knows while no manager answers.

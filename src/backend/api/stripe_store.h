@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <set>
 #include <vector>
 
 #include "backend/api/types.h"
@@ -26,6 +28,11 @@ enum class Traffic : std::uint8_t {
 struct StripeWriteOptions {
   SpaceClass space_class = SpaceClass::kDestage;
   Traffic traffic = Traffic::kDestage;
+  // The write fails with kNoSpace instead of waiting for space, so that its caller can release the
+  // space that it holds (B8).
+  bool fails_without_space = false;
+  // If it is not zero, a stripe that is large enough for this group's code uses no other group.
+  GroupId group_id{};
 };
 
 struct StoredStripe {
@@ -39,6 +46,17 @@ struct StorePolicy {
   std::uint32_t min_coded_page_count = 0;  // Smaller stripes are replicated.
   double garbage_allowance = 0.5;          // Dead pages for each live page of a busy volume.
   bool is_within_paid_rate = false;        // True of the volume's recent destage.
+  bool lacks_space = false;   // Each group of usual_code has a member without space for a stripe.
+  bool is_full = false;       // The hosts admit only discards.
+  bool is_exhausted = false;  // Half of the space that remained then is used as well.
+};
+
+// A group that collection can write to, if necessary into the reserves of its drives.
+struct RelocationTarget {
+  GroupId group_id{};
+  ErasureCode code;
+  // For each member that would need its reserve: all groups of that drive.
+  std::vector<std::set<GroupId>> full_member_groups;
 };
 
 enum class UnitState : std::uint8_t { kIntact, kMissing, kDamaged, kUnreachable };
@@ -94,6 +112,12 @@ class StripeStore {
   virtual Future<> delete_stripes(std::vector<StripePointer> stripes) = 0;
 
   virtual StorePolicy get_policy() const = 0;
+  // Describes `group_id` for a write of `page_count` pages or, if it is zero, the best group of the
+  // policy's code. Returns nothing if the group accepts no stripe now.
+  virtual std::optional<RelocationTarget> find_relocation_target(
+      GroupId /*group_id*/, std::uint32_t /*page_count*/) const {
+    return std::nullopt;
+  }
 
   // For the checker. Neither waits for unreachable drives.
   virtual Future<Result<StripeHealth>> verify_stripe(StripePointer stripe) = 0;

@@ -103,7 +103,8 @@ class HeldVolume final : public CommittingVolume {
       CO_RETURN_IF_ERROR(volume_->get_failure());
       volume_->set_closed_groups(clients_.groups.list_closed_groups());
       const RootState state = make_root_state();
-      if (state.version != known.version || state.host_share_bytes != known.host_share_bytes) {
+      if (state.version != known.version || state.host_share_bytes != known.host_share_bytes ||
+          state.is_space_exhausted != known.is_space_exhausted) {
         co_return state;
       }
       Future<CommitState> commit = volume_->wait_for_commit(known.version);
@@ -169,6 +170,7 @@ class HeldVolume final : public CommittingVolume {
     const CommitState commit = volume_->get_commit_state();
     RootState state{commit.version, commit.destaged_sequence, commit.acknowledged_sequence,
                     clients_.groups.get_space().host_share_bytes};
+    state.is_space_exhausted = clients_.groups.get_space().is_exhausted;
     if (const VolumeUsage usage = volume_->get_usage(); usage.is_known) {
       state.live_bytes = usage.live_bytes;
     }

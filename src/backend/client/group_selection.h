@@ -15,6 +15,9 @@ inline std::uint32_t get_min_coded_page_count(ErasureCode code) { return 4 * cod
 struct GroupRequest {
   std::uint32_t page_count = 0;
   SpaceClass space_class = SpaceClass::kDestage;
+  GroupId group_id{};  // See StripeWriteOptions.
+  // The stripe holds acknowledged writes, which discards wait behind (B8).
+  bool is_admitted = false;
 };
 
 // Returns the best of a few random groups, by free space and latency, on whose working drives the
@@ -22,7 +25,23 @@ struct GroupRequest {
 std::optional<UnitGroup> choose_working_group(StripeClientContext& client, GroupRequest request);
 
 // The same, but as a last resort it relies on drives that are late, suspended or reported full.
+// If even those fail, an admitted stripe skips drives that have refused a write for lack of space.
 std::optional<UnitGroup> choose_write_group(StripeClientContext& client, GroupRequest request);
+
+// True if choose_write_group() finds no group, and waiting for unreachable drives would not help.
+bool is_write_out_of_space(StripeClientContext& client, GroupRequest request);
+
+struct PresentCode {
+  ErasureCode code;
+  bool lacks_space = false;  // See StorePolicy.
+};
+
+// The usual code, unless only replicas have enough working drives.
+PresentCode find_present_code(StripeClientContext& client);
+
+// See StripeStore.
+std::optional<RelocationTarget> find_relocation_target(StripeClientContext& client,
+                                                       GroupId group_id, std::uint32_t page_count);
 
 // False while the client holds too much memory for the stragglers of this or all drives.
 bool accepts_unit(const StripeClientContext& client, const DriveHistory& history);

@@ -44,6 +44,10 @@ class VolumeStore final : public PacedStripeStore {
   }
   Future<> delete_stripes(std::vector<StripePointer> stripes) override;
   StorePolicy get_policy() const override;
+  std::optional<RelocationTarget> find_relocation_target(GroupId group_id,
+                                                         std::uint32_t page_count) const override {
+    return stripe::find_relocation_target(client_, group_id, page_count);
+  }
   Future<Result<StripeHealth>> verify_stripe(StripePointer stripe) override;
   Future<Result<StripeListing>> list_stripes() override;
 
@@ -71,7 +75,7 @@ class VolumeStore final : public PacedStripeStore {
 
   StripeClientContext& client_;
   std::shared_ptr<StoreContext> store_;
-  mutable ErasureCode present_code_;
+  mutable PresentCode present_code_;
   mutable TimePoint present_code_expiry_;
 };
 
@@ -150,14 +154,17 @@ Future<> VolumeStore::delete_stripes(std::vector<StripePointer> stripes) {
 StorePolicy VolumeStore::get_policy() const {
   const ErasureCode usual_code = client_.groups.get_usual_code();
   if (const TimePoint now = client_.loop.get_time(); now >= present_code_expiry_) {
-    const std::optional<UnitGroup> group =
-        choose_write_group(client_, {kMaxStripePageCount, SpaceClass::kReserved});
-    present_code_ = group ? group->code : usual_code;
+    present_code_ = find_present_code(client_);
     present_code_expiry_ = now + kPolicyLifetime;
   }
-  return {present_code_, get_min_coded_page_count(usual_code),
-          client_.groups.get_space().garbage_allowance,
-          store_->pacing->is_destage_within_paid_rate()};
+  const ClusterSpace space = client_.groups.get_space();
+  return {.usual_code = present_code_.code,
+          .min_coded_page_count = get_min_coded_page_count(usual_code),
+          .garbage_allowance = space.garbage_allowance,
+          .is_within_paid_rate = store_->pacing->is_destage_within_paid_rate(),
+          .lacks_space = present_code_.lacks_space,
+          .is_full = space.host_share_bytes == 0,
+          .is_exhausted = space.is_exhausted};
 }
 
 Future<Result<StripeHealth>> VolumeStore::verify_stripe(StripePointer stripe) {

@@ -79,6 +79,8 @@ class WriteAttempt : public std::enable_shared_from_this<WriteAttempt> {
   UnitMask pending_units_ = 0;
   UnitMask synced_units_ = 0;
   UnitMask expected_units_ = 0;  // Those on drives that worked at the start.
+  UnitMask skipped_units_ = 0;   // Those on drives that were known to be full then.
+  bool has_full_drive_ = false;
   Status last_error_;
   bool is_refused_ = false;  // last_error_ ends the attempt, whatever the other drives answer.
   bool has_ended_ = false;
@@ -96,6 +98,9 @@ Future<Status> WriteAttempt::write_units() {
     const DriveHistory& history = get_history(member);
     if (history.straggler_bytes == 0 && !client_.drives.is_suspect(member.drive_id)) {
       expected_units_ |= 1U << member.unit_index;
+    }
+    if (start_time_ < history.full_deadlines[to_integer(request_.space_class)]) {
+      skipped_units_ |= 1U << member.unit_index;
     }
     // Suspect drives get their units too, which shows their recovery and saves a repair.
     if (accepts_unit(client_, history)) {
@@ -122,8 +127,10 @@ Future<Status> WriteAttempt::write_units() {
   }
   if (is_refused_ || !rule_.is_satisfied_by(synced_units_)) {
     COUNT_PROBE("stripe.write_failed");
-    co_return make_error(last_error_.get_code(), "stripe_id={} was not stored in group_id={:x}: {}",
-                         id_, to_integer(group_.id), last_error_);
+    const ErrorCode code =
+        has_full_drive_ && !is_refused_ ? ErrorCode::kNoSpace : last_error_.get_code();
+    co_return make_error(code, "stripe_id={} was not stored in group_id={:x}: {}", id_,
+                         to_integer(group_.id), last_error_);
   }
   client_.late_write_backoff.reset_delay();
   has_succeeded_ = true;
@@ -262,6 +269,7 @@ void WriteAttempt::record_acknowledgement(const UnitLocation& member,
 void WriteAttempt::record_error(const UnitLocation& member, const Status& error) {
   const ErrorCode code = error.get_code();
   if (code == ErrorCode::kNoSpace) {
+    has_full_drive_ = true;
     get_history(member).full_deadlines[to_integer(request_.space_class)] =
         client_.loop.get_time() + kFullDuration;
   } else if (code == ErrorCode::kConflict) {
@@ -273,7 +281,8 @@ void WriteAttempt::record_error(const UnitLocation& member, const Status& error)
     return;
   }
   is_refused_ = code == ErrorCode::kFenced ||
-                (code == ErrorCode::kNoSpace && request_.space_class == SpaceClass::kDestage);
+                (code == ErrorCode::kNoSpace && request_.space_class == SpaceClass::kDestage &&
+                 !(request_.is_admitted && contains(skipped_units_, member)));
   // The pages were verified, so a drive's other errors do not make a new attempt futile.
   last_error_ = make_error(is_refused_ ? code : ErrorCode::kUnavailable, "drive_id={:x}: {}",
                            to_integer(member.drive_id), error);
@@ -297,12 +306,18 @@ Result<std::uint32_t> validate_stripe(const StoreContext& store, const StripeId&
   return static_cast<std::uint32_t>(page_count);
 }
 
-Future<UnitGroup> wait_for_group(StoreContext& store, GroupRequest request) {
+Future<Result<UnitGroup>> wait_for_group(StoreContext& store, GroupRequest request,
+                                         bool fails_without_space) {
   StripeClientContext& client = store.client;
   TimePoint warning_time = client.loop.get_time() + kWarningDelay;
   while (true) {
     if (std::optional<UnitGroup> group = choose_write_group(client, request)) {
       co_return *std::move(group);
+    }
+    if (fails_without_space && is_write_out_of_space(client, request)) {
+      co_return make_error(ErrorCode::kNoSpace,
+                           "volume_id={}: no group has space for page_count={}", store.volume_id,
+                           request.page_count);
     }
     if (client.loop.get_time() >= warning_time) {
       warning_time += kWarningInterval;
@@ -341,7 +356,8 @@ Future<Result<StoredStripe>> write_stripe_units(std::shared_ptr<StoreContext> st
   const Result<std::uint32_t> page_count = validate_stripe(*store, id, pages, options);
   CO_RETURN_IF_ERROR(page_count);
   std::erase_if(pages, [](const BlockData& part) { return part.checksums.empty(); });
-  const GroupRequest request{*page_count, options.space_class};
+  const GroupRequest request{*page_count, options.space_class, options.group_id,
+                             /*is_admitted=*/options.traffic == Traffic::kDestage};
   StorePacer::Flow& flow = store->pacing->get_flow(options.traffic);
   flow.pacer.start_batch(client.loop.get_time());
   flow.write_page_count += *page_count;
@@ -353,7 +369,9 @@ Future<Result<StoredStripe>> write_stripe_units(std::shared_ptr<StoreContext> st
   };
 
   // A write that waits for a group does not hold `order`, since a later one may free space (B8).
-  UnitGroup group = co_await wait_for_group(*store, request);
+  Result<UnitGroup> chosen = co_await wait_for_group(*store, request, options.fails_without_space);
+  CO_RETURN_IF_ERROR(chosen);
+  UnitGroup group = *std::move(chosen);
   Semaphore::Permit order = co_await flow.write_order.acquire();
   std::unique_ptr<StripeTransfer> transfer;
   const auto create_transfer = [&](std::vector<EncodedUnit>& units) {
@@ -381,11 +399,13 @@ Future<Result<StoredStripe>> write_stripe_units(std::shared_ptr<StoreContext> st
     transfer = nullptr;
   }
   while (!transfer) {
-    Future<UnitGroup> choice = wait_for_group(*store, request);
+    Future<Result<UnitGroup>> choice = wait_for_group(*store, request, options.fails_without_space);
     if (!choice.is_ready()) {
       order = {};
     }
-    group = co_await choice;
+    chosen = co_await choice;
+    CO_RETURN_IF_ERROR(chosen);
+    group = *std::move(chosen);
     Result<std::vector<EncodedUnit>> units = co_await encode_stripe(store->loop, group.code, pages);
     CO_RETURN_IF_ERROR(units);
     if (is_current_group(client, group)) {

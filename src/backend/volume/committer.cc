@@ -59,9 +59,10 @@ Future<Result<StoredStripe>> write_in_open_stripe(StripeBatch& batch,
 }
 
 Future<Result<StoredStripe>> write_in_own_stripes(VolumeContext& context,
-                                                  LoadedCommitRecord& loaded) {
-  Result<std::vector<StoredStripe>> stripes =
-      co_await write_record(context, encode_commit_record(loaded.record), Traffic::kDestage);
+                                                  LoadedCommitRecord& loaded,
+                                                  bool fails_without_space = false) {
+  Result<std::vector<StoredStripe>> stripes = co_await write_record(
+      context, encode_commit_record(loaded.record), Traffic::kDestage, fails_without_space);
   CO_RETURN_IF_ERROR(stripes);
   loaded.record_stripes = std::move(*stripes);
   co_return loaded.record_stripes.back();
@@ -169,6 +170,7 @@ Future<Status> commit_relocations(VolumeContext& context, StripeBatch& batch,
                                   std::vector<Ordinal> removed_stripes) {
   batch.close_stripe();
   co_await batch.wait_for_writes();
+  CO_RETURN_IF_ERROR(batch.get_status());
   const Semaphore::Permit permit = co_await context.commit_mutex.acquire();
   Overlay changes;
   for (BlockRange remainder = kAllBlocks; remainder.count > 0;) {
@@ -184,7 +186,8 @@ Future<Status> commit_relocations(VolumeContext& context, StripeBatch& batch,
   const OverlayContents contents = co_await summarize_overlay(context.loop, changes);
   LoadedCommitRecord loaded = create_record(context, batch.get_written_stripes(), contents);
   loaded.record.removed_stripes = std::move(removed_stripes);
-  const Result<StoredStripe> last_stripe = co_await write_in_own_stripes(context, loaded);
+  const Result<StoredStripe> last_stripe =
+      co_await write_in_own_stripes(context, loaded, batch.fails_without_space());
   CO_RETURN_IF_ERROR(last_stripe);
   proto::Root root = context.root;
   set_last_commit(root, *last_stripe);

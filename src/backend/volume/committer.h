@@ -22,7 +22,7 @@ Future<Result<CommitState>> commit_root_changes(VolumeContext& context,
 
 // Commits those of `relocations` whose entries no commit has changed since the last checkpoint
 // (B6), and removes `removed_stripes`, which then have no live block. It waits for the batch's
-// writes.
+// writes. After an error that has not failed the volume, nothing is committed.
 Future<Status> commit_relocations(VolumeContext& context, StripeBatch& batch,
                                   const Overlay& relocations, std::vector<Ordinal> removed_stripes);
 

@@ -16,6 +16,10 @@ using std::chrono::milliseconds;
 constexpr std::size_t kMaxConcurrentWriteCount = 8;
 // The caller of write_with_record() excludes other commits, including those that free space (B8).
 constexpr Duration kRecordWriteTimeout = std::chrono::seconds(5);
+// A refusal can come from an outdated choice, so other groups get their turn.
+constexpr int kMaxSpaceRefusalCount = 3;
+// The store remembers a full drive for a second, and the next attempt has to find that.
+constexpr Duration kMaxSpaceRetryDelay = milliseconds(250);
 
 Future<Result<StoredStripe>> attempt_write(VolumeContext& context, std::vector<BlockData> pages,
                                            StripeWriteOptions options) {
@@ -40,13 +44,21 @@ void record_failed_write(VolumeContext& context, const Status& status) {
 Future<Result<StoredStripe>> write_pages(VolumeContext& context, std::vector<BlockData> pages,
                                          StripeWriteOptions options) {
   Backoff backoff(milliseconds(1), milliseconds(1000));
+  int refusal_count = 0;
   while (context.failure.is_ok()) {
     Result<StoredStripe> stored = co_await attempt_write(context, pages, options);
     if (stored.is_ok()) {
       co_return std::move(stored);
     }
     record_failed_write(context, stored.get_status());
-    co_await context.loop.sleep_for(backoff.take_delay());
+    Duration delay = backoff.take_delay();
+    if (stored.get_status().get_code() == ErrorCode::kNoSpace) {
+      if (options.fails_without_space && ++refusal_count == kMaxSpaceRefusalCount) {
+        co_return std::move(stored);
+      }
+      delay = std::min(delay, kMaxSpaceRetryDelay);
+    }
+    co_await context.loop.sleep_for(delay);
   }
   co_return context.failure;
 }
@@ -173,6 +185,9 @@ StripeDescriptor StripeBatch::record_write(const StripeBuffer& buffer, const Sto
 }
 
 Future<> StripeBatch::write_buffer(std::unique_ptr<StripeBuffer> buffer, Ordinal origin) {
+  if (!status_.is_ok()) {
+    co_return;
+  }
   std::vector<BlockData> pages = buffer->get_pieces();
   if (contents_ != Contents::kMapPages) {
     pages.push_back(
@@ -181,7 +196,7 @@ Future<> StripeBatch::write_buffer(std::unique_ptr<StripeBuffer> buffer, Ordinal
   StripeWriteOptions options;
   if (contents_ != Contents::kGuestBlocks) {
     options = {contents_ == Contents::kBaseBlocks ? SpaceClass::kDestage : SpaceClass::kReserved,
-               Traffic::kBackground};
+               Traffic::kBackground, fails_without_space(), group_id_};
   }
   ++write_count_;
   const Result<StoredStripe> stored = co_await write_pages(context_, std::move(pages), options);
@@ -189,9 +204,22 @@ Future<> StripeBatch::write_buffer(std::unique_ptr<StripeBuffer> buffer, Ordinal
     written_stripes_.insert(std::ranges::upper_bound(written_stripes_, buffer->get_ordinal(), {},
                                                      &StripeDescriptor::ordinal),
                             record_write(*buffer, *stored, origin));
+  } else if (status_.is_ok()) {
+    status_ = stored.get_status();
   }
   --write_count_;
   write_completed_.notify_all();
+}
+
+Future<> StripeBatch::delete_written_stripes() {
+  co_await wait_for_writes();
+  std::vector<StripePointer> pointers;
+  for (const StripeDescriptor& stripe : std::exchange(written_stripes_, {})) {
+    context_.stripes.remove_pointer(stripe.ordinal);
+    context_.recent_stripes.erase(stripe.stored.pointer.id.counter);
+    pointers.push_back(stripe.stored.pointer);
+  }
+  co_await context_.store.delete_stripes(std::move(pointers));
 }
 
 Future<Result<StripeDescriptor>> StripeBatch::write_with_record(Bytes record) {
@@ -218,9 +246,9 @@ Future<Result<StripeDescriptor>> StripeBatch::write_with_record(Bytes record) {
 }
 
 Future<Result<std::vector<StoredStripe>>> write_record(VolumeContext& context, Bytes record,
-                                                       Traffic traffic) {
+                                                       Traffic traffic, bool fails_without_space) {
   const std::size_t part_size = context.options.stripe_data_page_count * kRecordBytesPerPage;
-  const StripeWriteOptions options{SpaceClass::kReserved, traffic};
+  const StripeWriteOptions options{SpaceClass::kReserved, traffic, fails_without_space};
   std::vector<StoredStripe> stripes;
   for (std::span<const std::byte> remainder = record; !remainder.empty();) {
     const std::span<const std::byte> part = remainder.first(std::min(part_size, remainder.size()));

@@ -40,7 +40,8 @@ class StripeBuffer {
 
 // Packs pages into the stripes of one commit, and writes each stripe once it is full. Writes are
 // repeated under new ids until they succeed or the volume fails. Until the batch is destroyed, no
-// watermark covers its stripes (B7).
+// watermark covers its stripes (B7). Relocated blocks do not wait for space, since the space that
+// they hold may be what another volume's collection waits for (B8).
 class StripeBatch {
  public:
   enum class Contents : std::uint8_t { kGuestBlocks, kBaseBlocks, kRelocatedBlocks, kMapPages };
@@ -60,11 +61,19 @@ class StripeBatch {
   PageReference append_map_page(std::uint64_t first_key, Buffer page);
   // Sets the age of the stripes that are closed from now on.
   void set_origin(Ordinal origin) { origin_ = origin; }
+  // See StripeWriteOptions::group_id.
+  void set_group(GroupId group_id) { group_id_ = group_id; }
 
   // Completes when few enough stripes are being written that another may be filled.
   Future<> wait_for_capacity();
   // Completes when every closed stripe is written, or the volume has failed.
   Future<> wait_for_writes();
+
+  // The first error of a closed stripe. The batch cannot be committed after one.
+  const Status& get_status() const { return status_; }
+  // Deletes the written stripes, which no commit has added or will add.
+  Future<> delete_written_stripes();
+  bool fails_without_space() const { return contents_ == Contents::kRelocatedBlocks; }
 
   bool has_open_stripe() const { return open_stripe_ != nullptr; }
   Ordinal get_open_ordinal() const { return open_stripe_->get_ordinal(); }
@@ -89,6 +98,8 @@ class StripeBatch {
   Contents contents_;
   std::multiset<std::uint64_t>::iterator first_counter_;
   Ordinal origin_{kMaxOrdinal};
+  GroupId group_id_{};
+  Status status_;
   std::unique_ptr<StripeBuffer> open_stripe_;
   std::uint32_t key_id_ = 0;
   std::map<std::uint32_t, std::unique_ptr<StripeBuffer>> other_open_stripes_;  // By key id.
@@ -100,6 +111,7 @@ class StripeBatch {
 
 // Writes a commit record or a checkpoint in stripes of its own. The last one leads to the others.
 Future<Result<std::vector<StoredStripe>>> write_record(VolumeContext& context, Bytes record,
-                                                       Traffic traffic);
+                                                       Traffic traffic,
+                                                       bool fails_without_space = false);
 
 }  // namespace twinblk::stripe

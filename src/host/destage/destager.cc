@@ -96,6 +96,7 @@ void Destager::adjust_usage(DirtyUsage& usage) const {
                    std::min(usage.budget_bytes, kMinSpaceBudgetBytes), usage.budget_bytes);
   }
   usage.admits_only_discards = is_backend_full();
+  usage.is_space_exhausted = root_.is_space_exhausted;
 }
 
 Future<> Destager::follow_root() {

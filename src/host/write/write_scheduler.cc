@@ -235,7 +235,9 @@ void WriteScheduler::admit_discards_early() {
   }
   for (Piece& piece : std::exchange(waiting_, {})) {
     const bool has_reserve = early_discard_bytes_ < reserve_bytes;
-    if (piece.is_discard_edge && has_reserve && admit_edge_early(piece, earlier_ranges)) {
+    // An edge is a block of data, whose old version only collection frees (B8).
+    if (piece.is_discard_edge && has_reserve && !usage->is_space_exhausted &&
+        admit_edge_early(piece, earlier_ranges)) {
       continue;
     }
     const std::vector<BlockRange> blocks{piece.get_blocks()};

@@ -70,19 +70,27 @@ Future<Result<admin::v1::AbandonStorageResponse>> try_abandon_storage(
   loss.is_accepted = loss.is_accepted && !is_superseded;
   loss.first_intact_volume_id = cluster->next_volume_id();
   loss.allocator_comparison = {std::string(kClusterKey), cluster->revision()};
-  Future<Result<std::uint32_t>> reset =
+  Future<Result<stripe::AbandonedGroupCounts>> reset =
       operation.services.placement.reset_destroyed_groups(std::move(loss));
-  const Result<std::uint32_t> group_count = co_await reset;
-  CO_RETURN_IF_ERROR(group_count);
-  if (*group_count > 0 && !request.accept_data_loss()) {
+  const Result<stripe::AbandonedGroupCounts> counts = co_await reset;
+  CO_RETURN_IF_ERROR(counts);
+  if (counts->lost_count > 0 && !request.accept_data_loss()) {
     co_return make_error(
         ErrorCode::kFailedPrecondition,
         "{} placement groups have no complete replica outside the devices of these nodes. If none "
         "of those devices can return, --accept-data-loss empties the groups for good: each "
         "existing volume then fails reads of its blocks in them until it writes those again",
-        *group_count);
+        counts->lost_count);
   }
-  if (*group_count > 0 && is_superseded) {
+  if (counts->blocked_count > 0 && !request.accept_data_loss()) {
+    co_return make_error(
+        ErrorCode::kFailedPrecondition,
+        "no placement group is lost, but {} readable groups cannot be repaired while they wait for "
+        "the devices of these nodes. If none of those can return, --accept-data-loss rebuilds the "
+        "groups from the other devices, which loses only data that lacked redundancy before",
+        counts->blocked_count);
+  }
+  if (counts->get_total_count() > 0 && is_superseded) {
     co_return operation.make_superseded_error("abandoned storage nodes; see `twinblk status`");
   }
   if (request.accept_data_loss() && !is_superseded) {
@@ -98,7 +106,8 @@ Future<Result<admin::v1::AbandonStorageResponse>> try_abandon_storage(
   }
   operation.needs_replicas = request.accept_data_loss();
   admin::v1::AbandonStorageResponse response;
-  response.set_lost_group_count(*group_count);
+  response.set_lost_group_count(counts->lost_count);
+  response.set_blocked_group_count(counts->blocked_count);
   co_return response;
 }
 

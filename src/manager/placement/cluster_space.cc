@@ -6,6 +6,8 @@
 #include <numeric>
 #include <vector>
 
+#include "metadata/placement/group_space.h"
+
 namespace twinblk::stripe {
 namespace {
 
@@ -15,7 +17,7 @@ constexpr double kMinGarbageAllowance = 0.1;
 constexpr double kLowFill = 0.6;
 constexpr double kHighFill = 0.85;
 // The shares are zero while this much is still free. A host admits 1 MiB for each volume until it
-// learns that, and the drives do not fill evenly.
+// learns that. The partial blocks of discards may use half of it.
 constexpr double kMarginFraction = 1.0 / 64;
 constexpr double kMarginBytesPerVolume = 2 * kMiB;
 constexpr double kMaxVolumeMarginFraction = 0.25;
@@ -85,14 +87,11 @@ bool can_hold_recoded_data(const FleetView& view, ErasureCode current, ErasureCo
          kHighFill * capacity.compute_guest_bytes(next);
 }
 
-void SpaceTracker::update_space(const FleetView& view, ErasureCode usual_code,
+void SpaceTracker::update_space(const GroupTable& table, const FleetView& view,
                                 std::size_t host_count, std::size_t volume_count) {
   std::erase_if(drives_,
                 [&](const auto& entry) { return !view.contains_drive(to_integer(entry.first)); });
   proto::ClusterSpace space;
-  DomainBytes available(view);
-  DomainBytes capacity(view);
-  bool has_usable_drive = false;
   bool has_unknown_drive = false;
   for (const DriveView& drive : view.get_drives()) {
     if (drive.report != nullptr) {
@@ -100,42 +99,56 @@ void SpaceTracker::update_space(const FleetView& view, ErasureCode usual_code,
                                  drive.report->status.allocated_bytes()};
     }
     const auto known = drives_.find(drive.get_id());
-    const bool is_usable = !drive.record.is_suspended() && !drive.is_leaving();
     if (known == drives_.end()) {
-      has_unknown_drive |= is_usable;
+      has_unknown_drive |= !drive.record.is_suspended() && !drive.is_leaving();
       continue;
     }
     space.add_drive_ids(drive.record.id());
     space.add_available_bytes(known->second.available_bytes);
-    if (is_usable) {
-      has_usable_drive = true;
-      available.add_bytes(drive, known->second.available_bytes);
-      capacity.add_bytes(drive, known->second.available_bytes + known->second.allocated_bytes);
-    }
   }
-  if (!has_usable_drive || has_unknown_drive) {
+  // What is admitted now may have to be replicated, in small stripes, during an outage, or
+  // because too few drives have space for the usual code.
+  const GuestSpace replicated = compute_guest_space(table, kReplicatedCode);
+  if (replicated.capacity_bytes == 0 || has_unknown_drive) {
     return;
   }
-  const double capacity_bytes = std::max(capacity.compute_guest_bytes(usual_code), 1.0);
-  const double fill = 1 - available.compute_guest_bytes(usual_code) / capacity_bytes;
+  GuestSpace usual = replicated;
+  if (table.get_usual_code() != kReplicatedCode) {
+    const GuestSpace coded = compute_guest_space(table, table.get_usual_code());
+    usual = coded.capacity_bytes > 0 ? coded : replicated;
+  }
+  const double fill =
+      1 - static_cast<double>(usual.available_bytes) / static_cast<double>(usual.capacity_bytes);
   space.set_garbage_allowance(
       std::lerp(kMaxGarbageAllowance, kMinGarbageAllowance,
                 std::clamp((fill - kLowFill) / (kHighFill - kLowFill), 0.0, 1.0)));
-  // What is admitted now may have to be replicated, in small stripes, during an outage, or
-  // because too few drives have space for the usual code.
-  const double replicated_capacity_bytes = capacity.compute_guest_bytes(kReplicatedCode);
   // Only a volume can use a share, so the margin of one applies before it exists.
   volume_count = std::max<std::size_t>(volume_count, 1);
-  const double margin_bytes = kMarginFraction * replicated_capacity_bytes +
-                              std::min(kMarginBytesPerVolume * static_cast<double>(volume_count),
-                                       kMaxVolumeMarginFraction * replicated_capacity_bytes);
-  const double free_bytes = available.compute_guest_bytes(kReplicatedCode);
-  const double host_fraction =
-      kShareFraction / static_cast<double>(std::max<std::size_t>(host_count, 1));
-  space.set_host_share_bytes(
-      static_cast<std::uint64_t>(host_fraction * std::max(free_bytes - margin_bytes, 0.0)));
-  space.set_share_per_available_byte(host_fraction / kReplicatedCode.get_unit_count());
+  const auto capacity_bytes = static_cast<double>(replicated.capacity_bytes);
+  space.set_margin_bytes(
+      static_cast<std::uint64_t>(kMarginFraction * capacity_bytes +
+                                 std::min(kMarginBytesPerVolume * static_cast<double>(volume_count),
+                                          kMaxVolumeMarginFraction * capacity_bytes)));
+  space.set_host_fraction(kShareFraction /
+                          static_cast<double>(std::max<std::size_t>(host_count, 1)));
+  assign_host_share(space, replicated.available_bytes);
   space_ = std::move(space);
+}
+
+SpaceTracker::GuestSpace SpaceTracker::compute_guest_space(const GroupTable& table,
+                                                           ErasureCode code) const {
+  const auto compute_guest_bytes = [&](bool includes_allocated_bytes) {
+    const auto find_bytes = [&](DriveId drive_id) -> std::optional<std::uint64_t> {
+      const auto drive = drives_.find(drive_id);
+      if (drive == drives_.end()) {
+        return std::nullopt;
+      }
+      return drive->second.available_bytes +
+             (includes_allocated_bytes ? drive->second.allocated_bytes : 0);
+    };
+    return GroupSpace(table, code, find_bytes).get_guest_bytes();
+  };
+  return {compute_guest_bytes(false), compute_guest_bytes(true)};
 }
 
 }  // namespace twinblk::stripe

@@ -11,8 +11,9 @@ namespace twinblk::stripe {
 // Computes the ClusterSpace from successive polls (B8). It performs no I/O.
 class SpaceTracker {
  public:
-  // Keeps the previous result if this manager has never reached a drive that is not suspended.
-  void update_space(const FleetView& view, ErasureCode usual_code, std::size_t host_count,
+  // Keeps the previous result if this manager has never reached a drive that is not suspended, or
+  // if there is no group.
+  void update_space(const GroupTable& table, const FleetView& view, std::size_t host_count,
                     std::size_t volume_count);
 
   const std::optional<proto::ClusterSpace>& get_space() const { return space_; }
@@ -22,6 +23,13 @@ class SpaceTracker {
     std::uint64_t available_bytes = 0;
     std::uint64_t allocated_bytes = 0;
   };
+
+  struct GuestSpace {
+    std::uint64_t available_bytes = 0;
+    std::uint64_t capacity_bytes = 0;
+  };
+
+  GuestSpace compute_guest_space(const GroupTable& table, ErasureCode code) const;
 
   std::map<DriveId, DriveSpace> drives_;  // As last reported.
   std::optional<proto::ClusterSpace> space_;

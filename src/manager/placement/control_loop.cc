@@ -241,7 +241,7 @@ Future<Result<bool>> ControlLoop::run_round() {
   }
   monitor_.update_drives(view, poll_time, loop_.get_time());
   TableChanges changes{.usual_code = choose_usual_code(view)};
-  space_.update_space(view, changes.usual_code, inventory.host_count, inventory.volume_count);
+  space_.update_space(table, view, inventory.host_count, inventory.volume_count);
   CO_RETURN_IF_ERROR(store_.check_revision(revision));
   add_drive_changes(table, view, changes);
   if (!should_plan_groups(view, changes)) {

@@ -12,6 +12,8 @@
 namespace twinblk::stripe {
 namespace {
 
+constexpr std::uint64_t kSizeToleranceDivisor = 8;
+
 // True if some group writes to the drive, or has not finished rebuilding its units elsewhere.
 bool is_drive_needed(const GroupTable& table, DriveId drive_id) {
   return std::ranges::any_of(table.list_groups_of_drive(drive_id), [&](GroupId group_id) {
@@ -112,7 +114,12 @@ void FleetView::add_report(const ServerPoll& server, const DriveReport& report,
   drive.record.set_rack(server.rack);
   drive.record.set_address(server.endpoint.address);
   drive.record.set_shard_index(server.shard_index);
-  drive.record.set_size_bytes(status.size_bytes());
+  // A sparse drive's size follows its file system, and each change is a version of the table.
+  const std::uint64_t listed_bytes = drive.record.size_bytes();
+  if (std::max(listed_bytes, status.size_bytes()) - std::min(listed_bytes, status.size_bytes()) >
+      listed_bytes / kSizeToleranceDivisor) {
+    drive.record.set_size_bytes(status.size_bytes());
+  }
   drive.record.set_mount_point(status.mount_point());
   drive.record.set_is_abandoned(false);
 }
@@ -177,16 +184,17 @@ void FleetView::mark_provisional_drives(const GroupTable& table) {
     bool is_given_up = false;
   };
   std::vector<LostDrives> nodes(node_count_);
-  for (const DriveView& drive : drives_) {
+  for (DriveView& drive : drives_) {
     if (drive.report != nullptr) {
       continue;
     }
+    drive.is_rebuilt = !is_drive_needed(table, drive.get_id());
     LostDrives& node = nodes[drive.node_index];
     if (drive.record.is_abandoned() || drive.is_removed()) {
       node.is_given_up = true;
     } else if (!table.list_groups_of_drive(drive.get_id()).empty()) {
       node.may_return = true;
-      node.is_needed = node.is_needed || is_drive_needed(table, drive.get_id());
+      node.is_needed = node.is_needed || !drive.is_rebuilt;
     }
   }
   for (DriveView& drive : drives_) {

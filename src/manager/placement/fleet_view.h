@@ -27,6 +27,7 @@ struct DriveView {
   // Of a provisional drive: another rack's are in use, so it joins no group yet.
   bool is_deferred = false;
   bool has_needed_predecessor = false;  // A lost drive of its node is not rebuilt yet.
+  bool is_rebuilt = false;  // It has no `report`, and no group waits for it or for its rebuild.
   // Dense numbers of its failure domains.
   std::uint32_t node_index = 0;
   std::uint32_t rack_index = 0;

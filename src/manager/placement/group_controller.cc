@@ -100,26 +100,34 @@ class ActiveController final : public GroupController {
     co_return std::move(assessment.report);
   }
 
-  Future<Result<std::uint32_t>> reset_destroyed_groups(GroupLoss loss) override {
+  Future<Result<AbandonedGroupCounts>> reset_destroyed_groups(GroupLoss loss) override {
     Status status = co_await store_.read_current_table();
     CO_RETURN_IF_ERROR(status);
-    const Revision revision = store_.get_revision();
+    const std::uint64_t poll_version = get_table().get_version();
     const std::vector<ServerPoll> servers = co_await poll_all_servers(kLossPollTimeout);
-    CO_RETURN_IF_ERROR(store_.check_revision(revision));
+    status = co_await store_.read_current_table();
+    CO_RETURN_IF_ERROR(status);
     if (std::ranges::none_of(servers, [](const auto& server) { return server.error.is_ok(); })) {
       co_return make_error(ErrorCode::kUnavailable,
                            "this manager reaches no storage node; start the replacements first");
     }
     TableChanges changes = make_changes();
     changes.comparisons.push_back(loss.allocator_comparison);
-    const std::uint32_t group_count = plan_abandonment(servers, loss.destroyed_nodes, changes);
-    if (loss.is_accepted && group_count > 0) {
-      status = co_await store_.commit_changes(std::move(changes), revision);
-      CO_RETURN_IF_ERROR(status);
-      spdlog::warn("an operator accepted the loss of group_count={} with the nodes {}", group_count,
-                   fmt::join(loss.destroyed_nodes, ","));
+    const AbandonedGroupCounts counts = plan_abandonment(servers, loss.destroyed_nodes, changes);
+    // The poll says nothing about a drive that has appeared or returned meanwhile.
+    for (const DriveChange& change : changes.drives) {
+      if (change.drive.version() > poll_version) {
+        co_return make_error(ErrorCode::kConflict, "drive {:016x} has changed during the poll",
+                             change.drive.id());
+      }
     }
-    co_return group_count;
+    if (loss.is_accepted && counts.get_total_count() > 0) {
+      status = co_await store_.commit_changes(std::move(changes), store_.get_revision());
+      CO_RETURN_IF_ERROR(status);
+      spdlog::warn("an operator abandoned the nodes {}: lost_group_count={} blocked_group_count={}",
+                   fmt::join(loss.destroyed_nodes, ","), counts.lost_count, counts.blocked_count);
+    }
+    co_return counts;
   }
 
   std::uint32_t count_groups_on_node(const std::string& node_name) const override {
@@ -174,6 +182,9 @@ class ActiveController final : public GroupController {
           {drive.record, describe_drive_state(drive), drive.error,
            drive.report != nullptr ? drive.report->status : proto::DriveStatus(),
            static_cast<std::uint32_t>(list_dependent_groups(get_table(), drive.get_id()).size())});
+      if (drive.report != nullptr) {
+        drives.back().drive.set_size_bytes(drive.report->status.size_bytes());
+      }
     }
     co_return drives;
   }
@@ -183,6 +194,12 @@ class ActiveController final : public GroupController {
     const Status status = co_await store_.read_current_table();
     CO_RETURN_IF_ERROR(status);
     const proto::Drive* stored = get_table().find_drive(drive_id);
+    // A lost drive's entry is deleted once it is rebuilt, so nothing is left to drain or remove.
+    if (stored == nullptr && is_draining &&
+        std::ranges::count(get_table().get_header().deleted_drive_ids(), to_integer(drive_id)) >
+            0) {
+      co_return Status();
+    }
     if (stored == nullptr || stored->node_name() != node_name) {
       co_return make_error(ErrorCode::kNotFound,
                            "storage node {} has no drive {:016x}; `twinblk drive list` lists them",
@@ -267,6 +284,7 @@ class ActiveController final : public GroupController {
       }
       response.body.mutable_space()->set_host_share_bytes(space->host_share_bytes());
       response.body.mutable_space()->set_garbage_allowance(space->garbage_allowance());
+      response.body.mutable_space()->set_is_exhausted(space->is_exhausted());
     }
     co_return response;
   }
@@ -281,11 +299,11 @@ class ActiveController final : public GroupController {
     return group_ids;
   }
 
-  // Marks the silent drives of `node_names`, and returns the number of groups that cannot be
-  // repaired without them, even if every other drive returns.
-  std::uint32_t plan_abandonment(const std::vector<ServerPoll>& servers,
-                                 const std::set<std::string>& node_names,
-                                 TableChanges& changes) const {
+  // Marks the silent drives of `node_names`, and counts the groups that cannot be repaired without
+  // them, even if every other drive returns.
+  AbandonedGroupCounts plan_abandonment(const std::vector<ServerPoll>& servers,
+                                        const std::set<std::string>& node_names,
+                                        TableChanges& changes) const {
     FleetView view(get_table(), servers, /*includes_new_drives=*/false);
     const DriveReport returned_drive{.groups =
                                          std::make_shared<const std::vector<proto::GroupStatus>>()};
@@ -301,15 +319,17 @@ class ActiveController final : public GroupController {
         drive.report = &returned_drive;
       }
     }
-    std::set<GroupId> lost_group_ids;
+    AbandonedGroupCounts counts;
+    std::set<GroupId> group_ids;
     for (const DriveChange& change : changes.drives) {
       for (const GroupId group_id : get_table().list_groups_of_drive(DriveId{change.drive.id()})) {
-        if (depends_on_unreachable_drives(*get_table().find_group(group_id), view)) {
-          lost_group_ids.insert(group_id);
+        const proto::StripeGroup& group = *get_table().find_group(group_id);
+        if (group_ids.insert(group_id).second && depends_on_unreachable_drives(group, view)) {
+          ++(is_unreadable_group(group, view) ? counts.lost_count : counts.blocked_count);
         }
       }
     }
-    return static_cast<std::uint32_t>(lost_group_ids.size());
+    return counts;
   }
 
   EventLoop& loop_;

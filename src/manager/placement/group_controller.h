@@ -35,6 +35,15 @@ struct GroupLoss {
   Transaction::Comparison allocator_comparison;
 };
 
+// Of the groups that cannot be repaired without the destroyed nodes.
+struct AbandonedGroupCounts {
+  std::uint32_t lost_count = 0;  // The other drives are too few to read them.
+  // The others. They lose only stripes that lacked units on the remaining drives already.
+  std::uint32_t blocked_count = 0;
+
+  std::uint32_t get_total_count() const { return lost_count + blocked_count; }
+};
+
 struct DriveDescription {
   proto::Drive drive;
   // "up", "draining", "removed", "suspended", "failed", "missing" or "down".
@@ -57,9 +66,9 @@ class GroupController {
   // Asks every storage shard for its state now. Takes at most about a second.
   virtual Future<RedundancyReport> check_redundancy() = 0;
 
-  // Gives up the groups that depend on the destroyed nodes, and returns their number. After
-  // kConflict the caller may repeat it.
-  virtual Future<Result<std::uint32_t>> reset_destroyed_groups(GroupLoss loss) = 0;
+  // Gives up the groups that depend on the destroyed nodes, and counts them. After kConflict
+  // the caller may repeat it.
+  virtual Future<Result<AbandonedGroupCounts>> reset_destroyed_groups(GroupLoss loss) = 0;
 
   // The number of groups that still need the node's data. A node that is draining or removed can
   // be switched off once this is zero.

@@ -25,11 +25,6 @@ int count_serving_root_replicas(const Group& group, const FleetView& view) {
   }));
 }
 
-bool is_unreadable_group(const Group& group, const FleetView& view) {
-  return group.kind() == Group::ROOTS ? count_serving_root_replicas(group, view) == 0
-                                      : count_reachable_units(group, view) < group.data_count();
-}
-
 class HealthAssessor {
  public:
   HealthAssessor(const GroupTable& table, const FleetView& view) : table_(table), view_(view) {}
@@ -248,6 +243,11 @@ void report_full_cluster(const FleetView& view, RedundancyReport& report) {
                     "storage nodes",
                     fullest->first));
   }
+}
+
+bool is_unreadable_group(const Group& group, const FleetView& view) {
+  return group.kind() == Group::ROOTS ? count_serving_root_replicas(group, view) == 0
+                                      : count_reachable_units(group, view) < group.data_count();
 }
 
 bool depends_on_unreachable_drives(const Group& group, const FleetView& view) {

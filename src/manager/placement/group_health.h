@@ -16,6 +16,9 @@ RedundancyReport assess_groups(const GroupTable& table, const FleetView& view,
 // Adds the problem of a cluster in which the hosts' shares of the free space are zero (B8).
 void report_full_cluster(const FleetView& view, RedundancyReport& report);
 
+// True if the reachable members have no root, or too few units to decode a stripe.
+bool is_unreadable_group(const proto::StripeGroup& group, const FleetView& view);
+
 // True if the group cannot be repaired unless an unreachable member returns or is abandoned: those
 // members may have had the only copies of an acknowledged write.
 bool depends_on_unreachable_drives(const proto::StripeGroup& group, const FleetView& view);

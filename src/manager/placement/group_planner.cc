@@ -365,7 +365,7 @@ class GroupPlanner {
   void rebalance_groups(GroupClass& group_class) {
     std::set<std::uint32_t> changing_nodes;
     for (const DriveView& drive : view_.get_drives()) {
-      if (drive.is_absent && !table_.list_groups_of_drive(drive.get_id()).empty()) {
+      if (drive.is_absent && !drive.is_rebuilt) {
         changing_nodes.insert(drive.node_index);
       }
     }

@@ -197,12 +197,14 @@ TEST(GroupHealthTest, LevelIsOkOnlyWhileEveryMemberHasAllCurrentUnits) {
 // B8.
 TEST(SpaceTrackerTest, FullRackEndsAdmissionAndLowersTheGarbageAllowance) {
   TestFleet fleet(3, 3);
+  ASSERT_TRUE(fleet.commit_plans_until_settled());
   SpaceTracker tracker;
   const auto compute_space = [&](double fill) {
     proto::DriveStatus& status = fleet.get_servers()[0].drives[0].status;
     status.set_allocated_bytes(static_cast<std::uint64_t>(fill * TestFleet::kDriveSizeBytes));
     status.set_available_bytes(TestFleet::kDriveSizeBytes - status.allocated_bytes());
-    tracker.update_space(fleet.make_view(), kReplicatedCode, /*host_count=*/4, /*volume_count=*/1);
+    tracker.update_space(fleet.get_table(), fleet.make_view(), /*host_count=*/4,
+                         /*volume_count=*/1);
     return tracker.get_space().value_or(proto::ClusterSpace());
   };
   EXPECT_DOUBLE_EQ(compute_space(0).garbage_allowance(), 0.5);

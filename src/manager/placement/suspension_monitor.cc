@@ -48,7 +48,7 @@ bool is_stopped_by_plan(const DriveView& drive) {
 bool is_one_node_absent(const FleetView& view) {
   std::set<std::uint32_t> nodes;
   for (const DriveView& drive : view.get_drives()) {
-    if (drive.report == nullptr && !drive.is_removed()) {
+    if (drive.report == nullptr && !drive.is_removed() && !drive.is_rebuilt) {
       nodes.insert(drive.node_index);
     }
   }

@@ -17,6 +17,8 @@ namespace {
 constexpr std::size_t kMaxTransactionEntryCount = 90;
 constexpr int kMaxWatchCount = 64;
 
+constexpr int kMaxDeletedDriveCount = 64;
+
 std::string make_entry_key(std::string_view prefix, std::uint64_t id) {
   return fmt::format("{}{:016x}", prefix, id);
 }
@@ -71,6 +73,11 @@ class TransactionBuilder {
   void delete_drive(DriveId drive_id) {
     reserve_entry();
     header_.set_removal_version(header_.version());
+    auto& deleted_ids = *header_.mutable_deleted_drive_ids();
+    if (deleted_ids.size() >= kMaxDeletedDriveCount) {
+      deleted_ids.erase(deleted_ids.begin());
+    }
+    deleted_ids.Add(to_integer(drive_id));
     header_.set_digest(header_.digest() - compute_entry_hash(*table_.find_drive(drive_id)));
     transaction_.mutations.push_back(
         {make_entry_key(kDriveKeyPrefix, to_integer(drive_id)), std::nullopt});

@@ -243,7 +243,7 @@ class PolledGroupCache final : public GroupCache {
     if (space.drive_ids_size() > 0) {
       next_space_time_ = loop_.get_time() + kSpaceDelayPerDrive * count_drives();
     }
-    return space_.apply_report(space, loop_.get_time());
+    return space_.apply_report(space, table_, loop_.get_time());
   }
 
   Future<> ping_server(Endpoint server) {

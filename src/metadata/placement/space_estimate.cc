@@ -15,18 +15,19 @@ bool is_fraction(double value) { return value >= 0 && value <= 1; }
 
 }  // namespace
 
-bool SpaceEstimate::apply_report(const proto::ClusterSpace& report, TimePoint now) {
+bool SpaceEstimate::apply_report(const proto::ClusterSpace& report, const GroupTable& table,
+                                 TimePoint now) {
   reported_share_bytes_ = std::min(report.host_share_bytes(), kUnreportedShareBytes);
+  is_reported_exhausted_ = report.is_exhausted();
   if (is_fraction(report.garbage_allowance())) {
     space_.garbage_allowance = report.garbage_allowance();
   }
   if (report.drive_ids_size() == 0 || report.drive_ids_size() != report.available_bytes_size() ||
-      !is_fraction(report.share_per_available_byte())) {
+      !is_fraction(report.host_fraction())) {
     return update_share();
   }
-  listed_share_bytes_ = reported_share_bytes_;
-  share_per_available_byte_ = report.share_per_available_byte();
-  used_bytes_ = 0;
+  local_space_.set_host_fraction(report.host_fraction());
+  local_space_.set_margin_bytes(report.margin_bytes());
   const auto previous_drives = std::exchange(drives_, {});
   for (int index = 0; index < report.drive_ids_size(); ++index) {
     const DriveId drive_id{report.drive_ids(index)};
@@ -37,10 +38,12 @@ bool SpaceEstimate::apply_report(const proto::ClusterSpace& report, TimePoint no
       drive.observed_bytes = previous->second.observed_bytes;
       drive.observation_time = previous->second.observation_time;
     }
-    if (drives_.try_emplace(drive_id, drive).second) {
-      used_bytes_ += drive.get_used_bytes();
-    }
+    drives_.try_emplace(drive_id, drive);
   }
+  groups_ = GroupSpace(table, kReplicatedCode, [this](DriveId drive_id) {
+    const auto entry = drives_.find(drive_id);
+    return entry == drives_.end() ? std::nullopt : std::optional(entry->second.observed_bytes);
+  });
   return update_share();
 }
 
@@ -51,10 +54,9 @@ bool SpaceEstimate::record_observation(DriveId drive_id, std::uint64_t available
     return false;
   }
   DriveSpace& drive = entry->second;
-  used_bytes_ -= drive.get_used_bytes();
   drive.observed_bytes = available_bytes;
   drive.observation_time = now;
-  used_bytes_ += drive.get_used_bytes();
+  groups_.set_free_bytes(drive_id, available_bytes);
   return update_share();
 }
 
@@ -64,14 +66,19 @@ std::optional<std::uint64_t> SpaceEstimate::find_reported_bytes(DriveId drive_id
 }
 
 bool SpaceEstimate::update_share() {
-  const auto share_bytes = static_cast<std::uint64_t>(
-      std::clamp(static_cast<double>(listed_share_bytes_) - share_per_available_byte_ * used_bytes_,
-                 0.0, static_cast<double>(reported_share_bytes_)));
+  std::uint64_t share_bytes = reported_share_bytes_;
+  bool is_exhausted = is_reported_exhausted_;
+  if (groups_.has_groups() && local_space_.host_fraction() > 0) {
+    assign_host_share(local_space_, groups_.get_guest_bytes());
+    share_bytes = std::min(share_bytes, local_space_.host_share_bytes());
+    is_exhausted |= local_space_.is_exhausted();
+  }
   const auto [low, high] = std::minmax(share_bytes, space_.host_share_bytes);
-  if (high - low <= low / kShareToleranceDivisor) {
+  if (high - low <= low / kShareToleranceDivisor && is_exhausted == space_.is_exhausted) {
     return false;
   }
   space_.host_share_bytes = share_bytes;
+  space_.is_exhausted = is_exhausted;
   return true;
 }
 

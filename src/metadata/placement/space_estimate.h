@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "backend/api/group_directory.h"
+#include "metadata/placement/group_space.h"
 
 namespace twinblk::stripe {
 
@@ -14,8 +14,8 @@ namespace twinblk::stripe {
 // reports, and any writer while the managers are down. It performs no I/O.
 class SpaceEstimate {
  public:
-  // Both return true if the share of get_space() changed. It ignores small changes.
-  bool apply_report(const proto::ClusterSpace& report, TimePoint now);
+  // Both return true if get_space() changed. It ignores small changes of the share.
+  bool apply_report(const proto::ClusterSpace& report, const GroupTable& table, TimePoint now);
   bool record_observation(DriveId drive_id, std::uint64_t available_bytes, TimePoint now);
 
   ClusterSpace get_space() const { return space_; }
@@ -28,21 +28,17 @@ class SpaceEstimate {
     std::uint64_t reported_bytes = 0;
     std::uint64_t observed_bytes = 0;
     TimePoint observation_time = TimePoint::min();
-
-    double get_used_bytes() const {
-      return static_cast<double>(reported_bytes) - static_cast<double>(observed_bytes);
-    }
   };
 
   bool update_share();
 
   ClusterSpace space_{.host_share_bytes = kUnreportedShareBytes};
   std::uint64_t reported_share_bytes_ = kUnreportedShareBytes;
+  bool is_reported_exhausted_ = false;
   // These belong to the last report that listed the drives.
-  std::uint64_t listed_share_bytes_ = kUnreportedShareBytes;
-  double share_per_available_byte_ = 0;
+  proto::ClusterSpace local_space_;  // Without the drives.
   absl::flat_hash_map<DriveId, DriveSpace> drives_;
-  double used_bytes_ = 0;  // The sum over drives_.
+  GroupSpace groups_;
 };
 
 }  // namespace twinblk::stripe

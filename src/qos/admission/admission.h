@@ -19,6 +19,7 @@ struct DirtyUsage {
   bool is_backend_saturated = false;
   bool admits_only_discards = false;  // The backend has no space for further dirty data (B8).
   std::uint64_t credited_bytes = 0;   // Still in the log, but left out of cost_bytes.
+  bool is_space_exhausted = false;    // Even the partial blocks of a discard must wait (B8).
 
   std::uint64_t get_record_limit(std::uint64_t paid_iops) const;
   // Of the budget or of the record limit, whichever is fuller.

@@ -146,6 +146,10 @@ Future<Result<StoredStripe>> FakeStripeStore::write_stripe(StripeId id,
   }
   co_await sleep_half_delay(loop_, storage_);
   while (!choose_code(storage_, options, stripe.stored)) {
+    if (options.fails_without_space &&
+        !(storage_.is_write_blocked && storage_.is_write_blocked(options))) {
+      co_return make_error(ErrorCode::kNoSpace, "stripe={} exceeds the limit", id);
+    }
     co_await loop_.sleep_for(kPollInterval);
   }
   const StoredStripe stored = stripe.stored;

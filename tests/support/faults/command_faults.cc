@@ -73,7 +73,7 @@ Future<Status> FaultInjector::abandon_lost_groups(Duration timeout) {
   const Result<admin::v1::AbandonStorageResponse> response = co_await call;
   spdlog::info("operator: node abandon: {}", response.get_status());
   CO_RETURN_IF_ERROR(response);
-  if (response->lost_group_count() > 0) {
+  if (response->lost_group_count() + response->blocked_group_count() > 0) {
     COUNT_PROBE("fault.groups_abandoned");
   }
   co_return Status();

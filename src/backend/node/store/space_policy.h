@@ -60,7 +60,12 @@ class SpacePolicy {
   // Returns false if the write does not fit. `space` is that before the write.
   bool admit_write(SpaceClass space_class, std::uint64_t page_count, DriveSpace space) {
     used_repair_count_ = count_used_repair_pages(space);
-    if (page_count > count_usable_pages(space_class, space)) {
+    // A commit's record comes after its other stripes, so those must leave space for it.
+    const std::uint64_t record_count =
+        space_class == SpaceClass::kReserved && page_count > kMaxRecordPageCount
+            ? count_commit_reserve(space.total_count) / 16
+            : 0;
+    if (page_count + record_count > count_usable_pages(space_class, space)) {
       return false;
     }
     if (space_class == SpaceClass::kRepair) {
@@ -70,6 +75,8 @@ class SpacePolicy {
   }
 
  private:
+  static constexpr std::uint64_t kMaxRecordPageCount = 16;
+
   static std::uint64_t subtract_count(std::uint64_t count, std::uint64_t subtrahend) {
     return count - std::min(count, subtrahend);
   }

@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <map>
 #include <utility>
 
 #include "backend/volume/committer.h"
@@ -15,103 +14,14 @@ namespace twinblk::stripe {
 namespace {
 
 // journal/decisions/stripe-collection.md has the measurements behind these.
-constexpr std::size_t kMinUndersizedVictimCount = 8;
-constexpr double kMinGainFraction = 1.0 / 32;
-// A round frees this part of the live data's raw bytes beyond the excess.
-constexpr double kHysteresisFraction = 1.0 / 128;
 // The guest waits for collection while the garbage exceeds its allowance by this much.
 constexpr double kMaxExcessAllowance = 0.1;
 constexpr std::uint32_t kMaxExcessStripeCount = 16;
-// Turns the usual allowance of 50% into 150%, and leaves that of a nearly full cluster.
-constexpr double kDeferralFactor = 2.5;
 // Dead pages between live ones are read too if that saves a device operation.
 constexpr std::uint32_t kMaxGapPageCount = 2;
 // The blocks of this many full stripes are sorted together.
 constexpr std::uint32_t kSortedStripeCount = 8;
 constexpr std::size_t kMaxConcurrentVictimCount = 64;
-
-double get_raw_bytes_per_page(const StorePolicy& policy) {
-  return static_cast<double>(policy.usual_code.get_unit_count() * kBlockSize) /
-         policy.usual_code.data_count;
-}
-
-double get_live_raw_bytes(const VolumeContext& context, const StorePolicy& policy) {
-  return static_cast<double>(context.stripes.get_totals().live_page_count) *
-         get_raw_bytes_per_page(policy);
-}
-
-double get_gain_bytes(const LiveStripe& stripe, const StorePolicy& policy) {
-  return static_cast<double>(stripe.descriptor.get_raw_bytes()) -
-         stripe.live_page_count * get_raw_bytes_per_page(policy);
-}
-
-// An upper bound for the stripes of a round, with their summaries and its commit record.
-std::uint64_t estimate_written_bytes(const VolumeContext& context, const StorePolicy& policy,
-                                     std::uint64_t block_count) {
-  const std::uint32_t min_entries_per_page = context.root.closed_generation_count() > 0 ? 250 : 360;
-  const auto estimate_stripe = [&](std::uint64_t data_page_count) {
-    const std::uint32_t page_count =
-        narrow_to_32_bits(data_page_count + 1 + data_page_count / min_entries_per_page);
-    return (page_count < policy.min_coded_page_count ? ErasureCode{} : policy.usual_code)
-        .get_raw_bytes(page_count);
-  };
-  const std::uint32_t full_count = context.options.stripe_data_page_count;
-  return block_count / full_count * estimate_stripe(full_count) +
-         (block_count % full_count == 0 ? 0 : estimate_stripe(block_count % full_count)) +
-         estimate_stripe(0);
-}
-
-// Returns a heap of the stripes that are worth collecting, by benefit for each unit of cost.
-Future<std::vector<std::pair<double, Ordinal>>> rank_stripes(VolumeContext& context,
-                                                             StorePolicy policy) {
-  std::vector<std::pair<double, Ordinal>> ranking;
-  const TimePoint now = context.loop.get_time();
-  const auto add_stripe = [&](const LiveStripe& stripe) {
-    const StripeDescriptor& descriptor = stripe.descriptor;
-    const double gain =
-        get_gain_bytes(stripe, policy) / static_cast<double>(descriptor.get_raw_bytes());
-    if (gain > kMinGainFraction && is_collectable(context, stripe, now)) {
-      const auto age = static_cast<double>(context.next_ordinal - to_integer(descriptor.ordinal));
-      ranking.emplace_back(gain * age / (1 - gain + kMinGainFraction), descriptor.ordinal);
-      std::ranges::push_heap(ranking);
-    }
-  };
-  co_await context.stripes.visit_stripes(context.loop, add_stripe);
-  co_return std::move(ranking);
-}
-
-std::vector<Ordinal> choose_undersized_victims(VolumeContext& context, const StorePolicy& policy) {
-  std::vector<Ordinal> victims;
-  const TimePoint now = context.loop.get_time();
-  for (const Ordinal ordinal : context.stripes.get_undersized_ordinals()) {
-    const LiveStripe& stripe = *context.stripes.find_stripe(ordinal);
-    if (is_collectable(context, stripe, now) && get_gain_bytes(stripe, policy) > 0) {
-      victims.push_back(ordinal);
-    }
-  }
-  // Only stripes with the same key can be merged.
-  std::map<std::uint32_t, std::size_t> stripe_counts;
-  for (const Ordinal ordinal : victims) {
-    ++stripe_counts[context.stripes.get_key_id(ordinal)];
-  }
-  std::erase_if(victims, [&](Ordinal ordinal) {
-    return stripe_counts[context.stripes.get_key_id(ordinal)] == 1;
-  });
-  if (victims.size() < kMinUndersizedVictimCount) {
-    return {};
-  }
-  // Commits may wait for this round, so it merges only the smallest stripes and those like them.
-  const auto get_page_count = [&context](Ordinal ordinal) {
-    return context.stripes.find_stripe(ordinal)->descriptor.stored.pointer.page_count;
-  };
-  std::vector<Ordinal> by_size = victims;
-  std::ranges::sort(by_size, {}, get_page_count);
-  constexpr std::uint32_t kTinyPageCount = 64;
-  const std::uint32_t max_page_count =
-      std::max(kTinyPageCount, 4 * get_page_count(by_size[kMinUndersizedVictimCount - 1]));
-  std::erase_if(victims, [&](Ordinal ordinal) { return get_page_count(ordinal) > max_page_count; });
-  return victims;
-}
 
 struct LiveBlock {
   MapEntry entry;
@@ -181,28 +91,37 @@ Future<VictimBlocks> read_live_blocks(VolumeContext& context, const LiveStripe& 
 
 class CollectionRound {
  public:
-  explicit CollectionRound(VolumeContext& context)
-      : context_(context), batch_(context, StripeBatch::Contents::kRelocatedBlocks) {}
+  CollectionRound(VolumeContext& context, GroupId target_group_id)
+      : context_(context), batch_(context, StripeBatch::Contents::kRelocatedBlocks) {
+    batch_.set_group(target_group_id);
+  }
 
-  Future<bool> collect_victims(std::span<const Ordinal> victims) {
-    while (!victims.empty() && context_.failure.is_ok()) {
+  Future<CollectionResult> collect_victims(std::span<const Ordinal> victims) {
+    while (!victims.empty() && context_.failure.is_ok() && batch_.get_status().is_ok()) {
       const std::span<const Ordinal> group = victims.first(count_next_group(victims));
       victims = victims.subspan(group.size());
       update_staging_credit();
       co_await relocate_blocks(group);
     }
     if (relocations_.is_empty() && emptied_stripes_.empty()) {
-      co_return context_.failure.is_ok();
+      co_return context_.failure.is_ok() ? CollectionResult::kFreedSpace
+                                         : CollectionResult::kNoGain;
     }
     const Status status =
         co_await commit_relocations(context_, batch_, relocations_, emptied_stripes_);
+    if (!status.is_ok() && context_.failure.is_ok()) {
+      COUNT_PROBE("stripe_volume.collection_without_space");
+      co_await batch_.delete_written_stripes();
+      co_return CollectionResult::kNoSpace;
+    }
     update_staging_credit();
     std::uint64_t written_bytes = 0;
     for (const StripeDescriptor& stripe : batch_.get_written_stripes()) {
       written_bytes += stripe.get_raw_bytes();
     }
     COUNT_PROBE("stripe_volume.collection");
-    co_return status.is_ok() && written_bytes < victim_bytes_;
+    co_return status.is_ok() && written_bytes < victim_bytes_ ? CollectionResult::kFreedSpace
+                                                              : CollectionResult::kNoGain;
   }
 
  private:
@@ -218,13 +137,14 @@ class CollectionRound {
     return count;
   }
 
-  // While collection is behind, the guest may write half of what it frees.
+  // While collection is behind, the guest may write half of what it frees. Only dead pages put it
+  // behind: the guest has no part in stripes whose code has become too narrow.
   void update_staging_credit() {
-    const StorePolicy policy = context_.store.get_policy();
-    const double excess_pages =
-        get_excess_bytes(context_, policy,
-                         get_deferred_allowance(context_, policy) + kMaxExcessAllowance) /
-        get_raw_bytes_per_page(policy);
+    const StripeTable::Totals& totals = context_.stripes.get_totals();
+    const double allowance =
+        get_deferred_allowance(context_, context_.store.get_policy()) + kMaxExcessAllowance;
+    const double excess_pages = static_cast<double>(totals.data_page_count) -
+                                (1 + allowance) * static_cast<double>(totals.live_page_count);
     if (excess_pages > kMaxExcessStripeCount * context_.options.stripe_data_page_count) {
       COUNT_PROBE("stripe_volume.collection_behind");
       context_.staging_credit = context_.staging_credit.value_or(0) + freed_page_count_ / 2;
@@ -309,8 +229,11 @@ class CollectionRound {
     victim_bytes_ += stripe.descriptor.get_raw_bytes();
     if (victim.status.is_ok()) {
       emptied_stripes_.push_back(stripe.descriptor.ordinal);
-      freed_page_count_ +=
-          static_cast<std::int64_t>(stripe.descriptor.data_page_count - victim.blocks.size());
+      const double raw_page_count = static_cast<double>(stripe.descriptor.get_raw_bytes()) /
+                                    get_raw_bytes_per_page(context_.store.get_policy().usual_code);
+      freed_page_count_ += std::max<std::int64_t>(stripe.descriptor.data_page_count,
+                                                  static_cast<std::int64_t>(raw_page_count)) -
+                           std::ssize(victim.blocks);
     } else {
       COUNT_PROBE("stripe_volume.kept_unreadable_stripe");
       spdlog::warn("volume_id={}: cannot collect stripe={}: {}", context_.options.volume_id,
@@ -329,75 +252,9 @@ class CollectionRound {
 
 }  // namespace
 
-// Parity, padding and replication beyond the usual code's count as garbage.
-double get_excess_bytes(const VolumeContext& context, const StorePolicy& policy, double allowance) {
-  return static_cast<double>(context.stripes.get_totals().data_raw_bytes) -
-         (1 + allowance) * get_live_raw_bytes(context, policy);
-}
-
-double get_deferred_allowance(const VolumeContext& context, const StorePolicy& policy) {
-  if (!context.options.collection_throttle || !policy.is_within_paid_rate) {
-    return policy.garbage_allowance;
-  }
-  return policy.garbage_allowance +
-         kDeferralFactor * std::max(policy.garbage_allowance - kIdleGarbageAllowance, 0.0);
-}
-
-bool is_collectable(const VolumeContext& context, const LiveStripe& stripe, TimePoint now) {
-  return stripe.descriptor.has_data() && stripe.record_number <= context.checkpoint_record_number &&
-         stripe.retry_time <= now;
-}
-
-Future<std::vector<Ordinal>> choose_victims(VolumeContext& context, CollectionOptions options) {
-  const StorePolicy policy = context.store.get_policy();
-  const double excess_bytes =
-      get_excess_bytes(context, policy, std::max(kIdleGarbageAllowance, options.garbage_allowance));
-  std::vector<std::pair<double, Ordinal>> ranking;
-  if (excess_bytes > 0) {
-    ranking = co_await rank_stripes(context, policy);
-  }
-  const std::vector<Ordinal> undersized = choose_undersized_victims(context, policy);
-  std::vector<Ordinal> victims;
-  std::uint64_t block_count = 0;
-  std::map<std::uint32_t, std::uint64_t> block_counts;  // By key id.
-  std::uint64_t raw_bytes = 0;
-  double remaining_bytes = excess_bytes + kHysteresisFraction * get_live_raw_bytes(context, policy);
-  const auto add_victim = [&](Ordinal ordinal) {
-    const LiveStripe& stripe = *context.stripes.find_stripe(ordinal);
-    victims.push_back(ordinal);
-    block_count += stripe.live_page_count;
-    block_counts[stripe.descriptor.key_id] += stripe.live_page_count;
-    raw_bytes += stripe.descriptor.get_raw_bytes();
-    remaining_bytes -= get_gain_bytes(stripe, policy);
-  };
-  const auto is_profitable = [&] {
-    std::uint64_t written_bytes = 0;
-    for (const auto& [key_id, count] : block_counts) {
-      written_bytes += estimate_written_bytes(context, policy, count);
-    }
-    return written_bytes < raw_bytes;
-  };
-  std::ranges::for_each(undersized, add_victim);
-  while (!ranking.empty() &&
-         (!is_profitable() || (remaining_bytes > 0 && block_count < options.max_block_count))) {
-    std::ranges::pop_heap(ranking);
-    if (!std::ranges::binary_search(undersized, ranking.back().second)) {
-      add_victim(ranking.back().second);
-    }
-    ranking.pop_back();
-  }
-  if (!is_profitable()) {
-    victims.clear();
-  }
-  std::ranges::sort(victims, {}, [&context](Ordinal ordinal) {
-    return std::pair(context.stripes.find_stripe(ordinal)->descriptor.origin, ordinal);
-  });
-  co_return std::move(victims);
-}
-
-Future<bool> collect_stripes(VolumeContext& context, std::vector<Ordinal> victims) {
-  CollectionRound round(context);
-  co_return co_await round.collect_victims(victims);
+Future<CollectionResult> collect_stripes(VolumeContext& context, Victims victims) {
+  CollectionRound round(context, victims.target_group_id);
+  co_return co_await round.collect_victims(victims.ordinals);
 }
 
 }  // namespace twinblk::stripe

@@ -1,38 +1,20 @@
 #pragma once
 
 #include <cstdint>
-#include <vector>
 
-#include "backend/volume/volume_context.h"
+#include "backend/volume/maintenance/victim_selection.h"
 
 namespace twinblk::stripe {
 
-// Dead pages for each live page of an idle volume. A cluster that allows no more is nearly full.
-inline constexpr double kIdleGarbageAllowance = 0.1;
-
-struct CollectionOptions {
-  double garbage_allowance = 0;
-  std::uint64_t max_block_count = 0;  // To relocate.
+enum class CollectionResult : std::uint8_t {
+  kFreedSpace,
+  kNoGain,   // It wrote as much as it freed, or the volume has failed.
+  kNoSpace,  // It has changed nothing, and has deleted its copies (B8).
 };
 
-// The garbage that a busy volume may have while its collection waits for CPU time. It exceeds the
-// policy's allowance only for a volume within its paid rate, in a cluster with free space.
-double get_deferred_allowance(const VolumeContext& context, const StorePolicy& policy);
-
-// The raw bytes of garbage above `allowance`, which may be negative.
-double get_excess_bytes(const VolumeContext& context, const StorePolicy& policy, double allowance);
-
-// Replay reads the summaries of the stripes that were added since the checkpoint.
-bool is_collectable(const VolumeContext& context, const LiveStripe& stripe, TimePoint now);
-
-// Returns the stripes to collect next, oldest data first. Their live blocks need fewer raw bytes
-// than they do (B8). It is empty if garbage and undersized stripes are within their limits.
-Future<std::vector<Ordinal>> choose_victims(VolumeContext& context, CollectionOptions options);
-
 // Copies the live blocks of `victims`, and commits the copies. It keeps the victims that have
-// unreadable blocks. Returns false if that freed no space, or the volume has failed. While the
-// garbage far exceeds its allowance, it sets `context.staging_credit`, which the caller resets when
-// collection cannot continue.
-Future<bool> collect_stripes(VolumeContext& context, std::vector<Ordinal> victims);
+// unreadable blocks. While the garbage far exceeds its allowance, it sets `context.staging_credit`,
+// which the caller resets when collection cannot continue.
+Future<CollectionResult> collect_stripes(VolumeContext& context, Victims victims);
 
 }  // namespace twinblk::stripe

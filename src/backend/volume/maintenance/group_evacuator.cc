@@ -52,8 +52,9 @@ Future<bool> GroupEvacuator::run_step(std::uint64_t max_block_count) {
   if (!victims.empty()) {
     COUNT_PROBE("stripe_volume.closed_group_evacuated");
     has_relocated_ = true;
-    co_await collect_stripes(context_, std::move(victims));
-    co_return true;
+    Victims round{std::move(victims)};
+    const CollectionResult result = co_await collect_stripes(context_, std::move(round));
+    co_return result != CollectionResult::kNoSpace;
   }
   if (!needs_checkpoint ||
       (checkpoint_groups_ == context_.closed_groups &&

@@ -7,7 +7,6 @@
 
 #include "backend/volume/maintenance/checkpointer.h"
 #include "backend/volume/maintenance/collection_throttle.h"
-#include "backend/volume/maintenance/collector.h"
 #include "backend/volume/maintenance/stripe_deleter.h"
 #include "backend/volume/map_loader.h"
 #include "base/probe.h"
@@ -38,6 +37,13 @@ constexpr std::uint64_t kIdleLiveDivisor = 4096;
 // Enough to finish a step, write a checkpoint and merge its undersized stripes.
 constexpr std::uint64_t kMaxAwaitedStepCount = 4;
 constexpr Duration kFullClusterPollInterval = std::chrono::seconds(5);
+constexpr Duration kPolicyPollInterval = std::chrono::seconds(1);
+
+// True if a round may find or gain something under `policy` that it did not under `known`.
+bool has_space_state_changed(const StorePolicy& known, const StorePolicy& policy) {
+  return policy.usual_code != known.usual_code || policy.lacks_space != known.lacks_space ||
+         policy.is_full != known.is_full || policy.is_exhausted != known.is_exhausted;
+}
 
 }  // namespace
 
@@ -81,9 +87,13 @@ Future<Status> MaintenanceScheduler::collect_before_release() {
     while (!is_deletion_complete(context_) && context_.failure.is_ok()) {
       co_await context_.changed.wait();
     }
+    if (space_retry_time_) {
+      co_await context_.loop.sleep_until(*space_retry_time_);
+    }
     const std::uint64_t empty_step_count = empty_step_count_;
     co_await wait_for_step();
-    is_complete = empty_step_count_ > empty_step_count && is_deletion_complete(context_);
+    is_complete = empty_step_count_ > empty_step_count && is_deletion_complete(context_) &&
+                  !space_retry_time_;
   }
   co_return context_.failure;
 }
@@ -93,19 +103,33 @@ Future<> MaintenanceScheduler::run_maintenance() {
   while (context_.failure.is_ok()) {
     update_idle_state();
     Future<> change = context_.changed.wait();
+    const StorePolicy policy = context_.store.get_policy();
     const bool has_worked = co_await run_step();
     ++step_count_;
     empty_step_count_ += has_worked ? 0 : 1;
     step_completed_.notify_all();
     if (!has_worked) {
-      // The end of an outage makes replicated stripes collectable, and nothing notifies that.
-      Future<> timer = is_cluster_full() ? context_.loop.sleep_for(kFullClusterPollInterval)
-                                         : context_.loop.sleep_until(interval_end_time_);
+      const TimePoint now = context_.loop.get_time();
+      TimePoint deadline = is_cluster_full() || !context_.closed_groups.empty()
+                               ? now + kFullClusterPollInterval
+                               : interval_end_time_;
       if (std::exchange(is_collection_deferred_, false)) {
-        timer = context_.loop.sleep_for(CollectionThrottle::kSampleInterval);
+        deadline = now + CollectionThrottle::kSampleInterval;
       }
+      Future<> timer = wait_for_policy_change(policy, space_retry_time_.value_or(deadline));
       co_await wait_for_any(change, timer);
     }
+  }
+}
+
+// Nothing notifies a volume that other volumes have filled the cluster, or that an outage is over.
+Future<> MaintenanceScheduler::wait_for_policy_change(StorePolicy known, TimePoint deadline) {
+  for (StorePolicy policy = known;
+       context_.loop.get_time() < deadline && !has_space_state_changed(known, policy) &&
+       policy.garbage_allowance >= known.garbage_allowance;
+       policy = context_.store.get_policy()) {
+    co_await context_.loop.sleep_until(
+        std::min(deadline, context_.loop.get_time() + kPolicyPollInterval));
   }
 }
 
@@ -121,6 +145,7 @@ Future<bool> MaintenanceScheduler::run_step() {
     co_return false;
   }
   checkpoint_time_ = context_.loop.get_time();
+  checkpoint_sequence_ = Sequence{context_.root.destaged_sequence()};
   const Status status = co_await write_checkpoint(context_);
   has_own_checkpoint_ = status.is_ok();
   was_last_step_checkpoint_ = true;
@@ -128,8 +153,14 @@ Future<bool> MaintenanceScheduler::run_step() {
 }
 
 Future<bool> MaintenanceScheduler::collect_garbage() {
-  std::vector<Ordinal> victims;
-  if (!is_collection_paused_) {
+  if (paused_policy_ && has_space_state_changed(*paused_policy_, context_.store.get_policy())) {
+    paused_policy_.reset();
+  }
+  if (space_retry_time_ && *space_retry_time_ <= context_.loop.get_time()) {
+    space_retry_time_.reset();
+  }
+  Victims victims;
+  if (!paused_policy_ && !space_retry_time_) {
     // Small rounds need little of a full cluster's reserve.
     const CollectionOptions options{
         choose_garbage_allowance(),
@@ -140,29 +171,45 @@ Future<bool> MaintenanceScheduler::collect_garbage() {
                                 get_checkpoint_threshold() / 4))};
     victims = co_await choose_victims(context_, options);
   }
-  if (victims.empty()) {
+  if (victims.ordinals.empty()) {
     if (std::exchange(context_.staging_credit, std::nullopt)) {
       context_.changed.notify_all();
     }
-    if (is_cluster_full()) {
+    if (is_cluster_full() || space_retry_time_) {
       co_return false;
     }
     co_return co_await evacuator_.run_step(get_checkpoint_threshold() / 4);
   }
   std::uint64_t block_count = 0;
-  for (const Ordinal ordinal : victims) {
+  for (const Ordinal ordinal : victims.ordinals) {
     block_count += context_.stripes.find_stripe(ordinal)->live_page_count;
   }
   const std::size_t record_count = context_.records.size();
-  const bool has_freed_space = co_await collect_stripes(context_, std::move(victims));
-  const std::uint64_t added_count = context_.records.size() - record_count;
+  const CollectionResult result = co_await collect_stripes(context_, std::move(victims));
+  record_round(result, block_count, context_.records.size() - record_count);
+  co_return true;
+}
+
+void MaintenanceScheduler::record_round(CollectionResult result, std::uint64_t block_count,
+                                        std::size_t record_count) {
+  // Rounds that failed together return smaller and at different times, so that some complete.
+  if (result == CollectionResult::kNoSpace) {
+    const Duration delay = space_backoff_.take_delay();
+    const auto jitter_count =
+        context_.loop.generate_random() % static_cast<std::uint64_t>(delay.count());
+    space_retry_time_ = context_.loop.get_time() + delay / 2 + Duration(jitter_count);
+    max_round_block_count_ = std::max<std::uint64_t>(block_count / 2, 1);
+    return;
+  }
+  space_backoff_.reset_delay();
   max_round_block_count_ =
-      added_count > kRecordsPerRound
-          ? std::max<std::uint64_t>(block_count * kRecordsPerRound / added_count,
+      record_count > kRecordsPerRound
+          ? std::max<std::uint64_t>(block_count * kRecordsPerRound / record_count,
                                     context_.options.stripe_data_page_count / 2)
           : std::min(2 * max_round_block_count_, kCheckpointEntryCount);
-  is_collection_paused_ = !has_freed_space;
-  co_return true;
+  if (result == CollectionResult::kNoGain) {
+    paused_policy_ = context_.store.get_policy();
+  }
 }
 
 double MaintenanceScheduler::choose_garbage_allowance() {
@@ -186,7 +233,7 @@ void MaintenanceScheduler::update_idle_state() {
   if (now >= interval_end_time_) {
     interval_end_time_ = now + context_.options.idle_interval;
     interval_start_block_count_ = context_.guest_block_count;
-    is_collection_paused_ = false;
+    paused_policy_.reset();
   }
 }
 
@@ -203,7 +250,7 @@ std::uint64_t MaintenanceScheduler::get_checkpoint_threshold() const {
 }
 
 bool MaintenanceScheduler::is_checkpoint_urgent() const {
-  // Only a checkpoint finds out which stripes a discard, a revert or a deletion has emptied.
+  // Only a checkpoint finds out what an overwrite, a discard, a revert or a deletion has freed.
   std::uint64_t zeroed_block_count = 0;
   for (const ReplayedRecord& record : context_.records) {
     zeroed_block_count += record.zeroed_block_count;
@@ -213,6 +260,8 @@ bool MaintenanceScheduler::is_checkpoint_urgent() const {
          context_.count_replayed_entries() + zeroed_block_count >= get_checkpoint_threshold() ||
          std::ranges::any_of(context_.records, &ReplayedRecord::may_remove_state) ||
          (zeroed_block_count > 0 && is_cluster_full()) ||
+         (record_count > 0 && Sequence{context_.root.destaged_sequence()} > checkpoint_sequence_ &&
+          context_.store.get_policy().is_full) ||
          (record_count >= kMinUndersizedRecordCount &&
           context_.count_undersized_stripes() >= kCheckpointUndersizedCount) ||
          context_.memory.is_checkpoint_needed();

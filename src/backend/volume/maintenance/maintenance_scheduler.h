@@ -1,9 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
+#include "backend/volume/maintenance/collector.h"
 #include "backend/volume/maintenance/group_evacuator.h"
 #include "backend/volume/volume_context.h"
+#include "base/backoff.h"
 
 namespace twinblk::stripe {
 
@@ -21,9 +24,12 @@ class MaintenanceScheduler {
  private:
   Future<> run_maintenance();
   Future<> wait_for_step();
+  // Completes at `deadline`, or when the store's policy allows more collection than `known`.
+  Future<> wait_for_policy_change(StorePolicy known, TimePoint deadline);
   // These return false if there is nothing to do.
   Future<bool> run_step();
   Future<bool> collect_garbage();
+  void record_round(CollectionResult result, std::uint64_t block_count, std::size_t record_count);
   // For the next round. It sets is_collection_deferred_.
   double choose_garbage_allowance();
   void update_idle_state();
@@ -42,7 +48,11 @@ class MaintenanceScheduler {
   TimePoint interval_end_time_;
   std::uint64_t interval_start_block_count_ = 0;
   bool was_interval_idle_ = false;
-  bool is_collection_paused_ = false;    // Until the interval ends.
+  Sequence checkpoint_sequence_{};  // The destaged one when the last checkpoint began.
+  // Of a round without gain. No other starts until the interval ends or the policy changes.
+  std::optional<StorePolicy> paused_policy_;
+  std::optional<TimePoint> space_retry_time_;  // Set if the last round found no space.
+  Backoff space_backoff_{std::chrono::milliseconds(100), std::chrono::seconds(8)};
   bool is_collection_deferred_ = false;  // The throttle has refused the last round.
   std::uint32_t release_count_ = 0;      // Of calls in progress.
   std::uint64_t step_count_ = 0;

@@ -101,7 +101,8 @@ Status check_label_matches(const DeviceLabel& label, const DeviceLabelRequest& r
         get_role_name(request.role));
   }
   if (device_size_bytes < label.size_bytes) {
-    return make_error(ErrorCode::kFailedPrecondition,
+    return make_error(request.role == DeviceRole::kStorage ? ErrorCode::kCorruption
+                                                           : ErrorCode::kFailedPrecondition,
                       "device size_bytes={} is below the labelled size_bytes={}", device_size_bytes,
                       label.size_bytes);
   }
@@ -124,7 +125,9 @@ Future<Result<DeviceLayout>> label_blank_device(Device& device, DeviceLabel labe
   const Result<Buffer> prefix = co_await device.read(0, log_internal::kBlankPrefixSize);
   CO_RETURN_IF_ERROR(prefix);
   if (!log_internal::is_all_zero(prefix->get_bytes())) {
-    const bool is_corrupt = has_twinblk_magic(prefix->get_bytes());
+    // Damage can make a drive look like another program's. It then fails alone, and is not written.
+    const bool is_corrupt =
+        label.identity.role == DeviceRole::kStorage || has_twinblk_magic(prefix->get_bytes());
     co_return make_error(is_corrupt ? ErrorCode::kCorruption : ErrorCode::kFailedPrecondition,
                          "the device has no valid twinblk label ({}) and its first MiB is not "
                          "zero; to use it and lose its contents, zero its first MiB",

@@ -258,7 +258,8 @@ TEST_F(GroupControllerTest, DestroyedGroupsAreCriticalUntilTheyAreAbandoned) {
   EXPECT_EQ(cluster_->check_redundancy().level, RedundancyLevel::kCritical);
   GroupLoss loss{.destroyed_nodes = {"storage0"}, .allocator_comparison = {"cluster"}};
   const auto count_lost_groups = [&] {
-    return *simulator.run_until_ready(cluster_->get_controller().reset_destroyed_groups(loss));
+    return simulator.run_until_ready(cluster_->get_controller().reset_destroyed_groups(loss))
+        ->lost_count;
   };
   EXPECT_EQ(count_lost_groups(), 0U);
   loss.destroyed_nodes.insert({"storage1", "storage2"});
@@ -286,8 +287,10 @@ TEST_F(GroupControllerTest, TwoEmptiedReplicasAreNamedUntilTheyAreAbandoned) {
                        .is_accepted = true,
                        .allocator_comparison = {"cluster"}};
   // The root group has recovered by itself.
-  EXPECT_EQ(*simulator.run_until_ready(cluster_->get_controller().reset_destroyed_groups(loss)),
-            1U);
+  const AbandonedGroupCounts counts =
+      *simulator.run_until_ready(cluster_->get_controller().reset_destroyed_groups(loss));
+  EXPECT_EQ(counts.lost_count, 0U);
+  EXPECT_EQ(counts.blocked_count, 1U);
   ASSERT_TRUE(wait_until_healthy());
   expect_all_units_intact();
 }

@@ -166,10 +166,10 @@ class ServerFixture : public ::testing::Test {
                          .is_accepted = is_accepted,
                          .allocator_comparison = {"cluster"}};
     while (true) {
-      const Result<std::uint32_t> group_count =
+      const Result<AbandonedGroupCounts> counts =
           run_operation(cluster_->get_controller().reset_destroyed_groups(loss));
-      if (group_count.get_status().get_code() != ErrorCode::kConflict) {
-        return *group_count;
+      if (counts.get_status().get_code() != ErrorCode::kConflict) {
+        return counts->get_total_count();
       }
     }
   }
