@@ -130,6 +130,26 @@ TEST_F(FullBackendTest, MisalignedDiscardPassesHeldWrites) {
   EXPECT_EQ(read_block(*owner, 1), 0);
 }
 
+// Each discard writes two partial blocks, and together they exceed the margin of the admission.
+TEST_F(FullBackendTest, ManyMisalignedDiscardsCompleteAndResumeWrites) {
+  options.storage_size_bytes = 64 * kMiB;
+  options.stripes.stripe_data_page_count = 256;
+  step_block_count = 256;
+  start_cluster(get_test_seed());
+  Future<Status> held_write = write_until_held();
+  BlockVolume& volume = get_guest(*owner).get_volume();
+  const std::uint64_t middle_block = end_block / 2;
+  for (std::uint64_t block = 0; block + 8 < middle_block; block += 8) {
+    ASSERT_OK(run_operation(volume.write_zeroes({block * kBlockSize + 512, kBlockSize})));
+  }
+  ASSERT_OK(run_operation(
+      volume.write_zeroes({middle_block * kBlockSize + 512, middle_block / 2 * kBlockSize})));
+  ASSERT_OK(run_operation(std::move(held_write)));
+  ASSERT_OK(run_operation(destage_volume()));
+  EXPECT_EQ(read_block(*owner, 2), 1);
+  EXPECT_EQ(read_block(*owner, middle_block + 1), 0);
+}
+
 TEST_F(FullBackendTest, DiscardThatOverlapsHeldWritesKeepsCallOrder) {
   start_cluster();
   Future<Status> earlier_write = write_until_held();

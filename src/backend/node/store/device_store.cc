@@ -499,6 +499,7 @@ void DeviceStore::record_recent_deletion(const StripeId& stripe_id) {
 Future<Status> DeviceStore::write_records(RecordUpdates updates) {
   std::string operations;
   std::uint64_t growth_bytes = 0;
+  std::uint64_t erased_bytes = 0;
   std::uint64_t max_bytes = committer_->get_max_record_bytes();
   for (const auto& [key, value] : updates) {
     encode_record_update(key, value, operations);
@@ -508,8 +509,11 @@ Future<Status> DeviceStore::write_records(RecordUpdates updates) {
       max_bytes = committer_->get_max_record_bytes() * 3 / 4;
     } else if (value) {
       growth_bytes += value->size() - std::min(value->size(), stored->second.size());
+    } else if (stored != get_records().end()) {
+      erased_bytes += count_record_bytes(key, stored->second);
     }
   }
+  growth_bytes -= std::min(growth_bytes, erased_bytes);
   if (updates.contains("") || operations.size() > committer_->get_max_update_bytes()) {
     return Future<Status>::make_ready(
         make_error(ErrorCode::kInvalidArgument,

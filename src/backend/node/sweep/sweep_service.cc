@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "backend/client/stripe_client.h"
+#include "backend/root/deleted_volumes.h"
 #include "backend/root/replica_calls.h"
 #include "backend/root/root_client.h"
 #include "backend/root/root_slot.h"
@@ -24,6 +25,7 @@ using std::chrono::seconds;
 
 // Each step is followed by a delay, so a larger cluster has longer passes at the same rate.
 constexpr Duration kPassDelay = seconds(3);
+constexpr Duration kDeletionPassDelay = seconds(1);
 constexpr Duration kRootPageDelay = milliseconds(100);
 constexpr Duration kUrgentRootPageDelay = milliseconds(5);
 constexpr Duration kCheckpointDelay = milliseconds(20);
@@ -50,6 +52,7 @@ class SweepService final : public ExclusionChecker {
       : context_(context), reader_(std::move(reader)) {
     listing_task_ = list_roots_periodically();
     checkpoint_task_ = apply_checkpoints_periodically();
+    deletion_task_ = apply_deletions_periodically();
   }
 
   Future<std::vector<StripeId>> find_excluded_stripes(std::vector<StripeId> stripe_ids) override {
@@ -81,7 +84,8 @@ class SweepService final : public ExclusionChecker {
     }
     const TimePoint listing_deadline = context_.loop.get_time() + kStepTimeout;
     for (auto& [volume_id, ids] : ids_by_volume) {
-      while (!volumes_.contains(volume_id) && context_.loop.get_time() < listing_deadline) {
+      while (!volumes_.contains(volume_id) && !has_deleted_range(volume_id) &&
+             context_.loop.get_time() < listing_deadline) {
         urgent_end_time_ = std::max(urgent_end_time_, listing_deadline);
         listing_requested_.notify_all();
         co_await context_.loop.sleep_for(kRootPageDelay);
@@ -180,14 +184,57 @@ class SweepService final : public ExclusionChecker {
     }
   }
 
+  bool has_deleted_range(VolumeId volume_id) const {
+    return std::ranges::any_of(context_.drives, [volume_id](const auto& entry) {
+      return is_volume_deleted(*entry.second, to_integer(volume_id));
+    });
+  }
+
+  Future<> apply_deletions_periodically() {
+    while (true) {
+      co_await context_.loop.sleep_for(kDeletionPassDelay);
+      for (const auto& [drive_id, drive] : context_.drives) {
+        co_await apply_deletions(*drive);
+      }
+    }
+  }
+
+  // It alternates between the ranges and the units, so it does not visit every volume.
+  Future<> apply_deletions(DriveStore& drive) {
+    std::uint64_t volume_id = 0;
+    for (std::size_t step_count = 1; drive.get_failure().is_ok(); ++step_count) {
+      const std::optional<DeletedRange> range = find_deleted_range(drive, volume_id);
+      const std::vector<UnitDescriptor> units =
+          range ? drive.list_units({VolumeId{std::max(volume_id, range->first_id)}}, 1)
+                : std::vector<UnitDescriptor>();
+      if (units.empty()) {
+        co_return;
+      }
+      volume_id = to_integer(units.front().stripe_id.volume_id);
+      if (volume_id <= range->last_id) {
+        const Evidence evidence = make_tombstone_evidence(VolumeId{volume_id++});
+        std::ignore = co_await sweep_units(*evidence);
+      }
+      if (step_count % kUnitPageSize == 0) {
+        co_await context_.loop.sleep_for(kUnitDelay * kUnitPageSize);
+      }
+    }
+  }
+
   Future<> apply_checkpoints_periodically() {
     while (true) {
       co_await context_.loop.sleep_for(kPassDelay);
-      for (auto& [volume_id, volume] : volumes_) {
+      for (auto entry = volumes_.begin(); entry != volumes_.end();) {
+        auto& [volume_id, volume] = *entry;
+        if (has_deleted_range(volume_id)) {
+          entry = volumes_.erase(entry);
+          continue;
+        }
         if (!volume.is_deleted && volume.checkpoint_id != StripeId()) {
           co_await apply_checkpoint(volume_id, volume);
-          co_await context_.loop.yield_to_requests();
         }
+        co_await context_.loop.yield_to_requests();
+        ++entry;
       }
     }
   }
@@ -231,7 +278,7 @@ class SweepService final : public ExclusionChecker {
 
   Future<Result<Evidence>> read_evidence(VolumeId volume_id, Duration load_timeout) {
     if (const auto volume = volumes_.find(volume_id);
-        volume != volumes_.end() && volume->second.is_deleted) {
+        (volume != volumes_.end() && volume->second.is_deleted) || has_deleted_range(volume_id)) {
       co_return make_tombstone_evidence(volume_id);
     }
     const Result<proto::Root> root = co_await read_root(volume_id);
@@ -331,13 +378,14 @@ class SweepService final : public ExclusionChecker {
   ServerContext& context_;
   ReplicaCaller caller_{context_.loop, context_.rpc_client, context_.groups};
   std::shared_ptr<RootReader> reader_;
-  std::map<VolumeId, Volume> volumes_;  // No entry is ever erased.
+  std::map<VolumeId, Volume> volumes_;  // Only apply_checkpoints_periodically() erases entries.
   absl::flat_hash_map<VolumeId, Evidence> cache_;
   std::size_t cached_stripe_count_ = 0;
   TimePoint urgent_end_time_;  // Until then, select_stripes() waits for the listing.
   Condition listing_requested_;
   Future<> listing_task_;
   Future<> checkpoint_task_;
+  Future<> deletion_task_;
 };
 
 class ClientRootReader final : public RootReader {
