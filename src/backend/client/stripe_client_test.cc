@@ -250,16 +250,23 @@ TEST_F(StripeClientTest, GroupWithMoreFreeSpaceGetsMostStripes) {
 }
 
 // B8.
-TEST_F(StripeClientTest, FullDriveStopsDestageButNotReservedWrites) {
+TEST_F(StripeClientTest, FullDriveStopsOnlyWritesThatAreNeitherAdmittedNorReserved) {
   start_nodes(3, 3);
   add_group(kReplicas);
   nodes_[0].drive.is_full = true;
-  Future<WrittenStripe> destage = start_write(4);
-  EXPECT_FALSE(completes_within(destage, 3s));
+  Future<WrittenStripe> copy = start_write(4, {.traffic = Traffic::kBackground});
+  EXPECT_FALSE(completes_within(copy, 3s));
   Future<WrittenStripe> commit = start_write(1, {.space_class = SpaceClass::kReserved});
   EXPECT_TRUE(completes_within(commit, 10ms));
-  nodes_[0].drive.is_full = false;
+  Future<WrittenStripe> destage = start_write(4);
+  EXPECT_TRUE(completes_within(destage, 1s));
+  // B2 needs two of the three.
+  nodes_[1].drive.is_full = true;
+  destage = start_write(4);
+  EXPECT_FALSE(completes_within(destage, 3s));
+  nodes_[0].drive.is_full = nodes_[1].drive.is_full = false;
   EXPECT_TRUE(completes_within(destage, 2s));
+  EXPECT_TRUE(completes_within(copy, 2s));
 }
 
 TEST_F(StripeClientTest, ReadFindsUnitsOnOutgoingAndOnUnknownNewMembers) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "backend/root/deleted_volumes.h"
 #include "backend/root/root_group_planner.h"
 #include "backend/root/root_slot.h"
 #include "base/probe.h"
@@ -20,9 +21,19 @@ constexpr std::size_t kPageBytes = 6 * kKiB;
 constexpr Duration kRefusalLifetime = std::chrono::seconds(2);
 constexpr std::size_t kRecordOverheadBytes = 64;
 constexpr std::size_t kMaxMergeBytes = kPageBytes + kMaxRootBytes + kKiB;
+// Collects the tombstones of concurrent deletions.
+constexpr Duration kErasureDelay = std::chrono::milliseconds(100);
 
 std::string make_slot_key_prefix(GroupId group_id) {
   return fmt::format("root/{:016x}/", to_integer(group_id));
+}
+
+bool is_tombstone_slot(const proto::RootSlot& slot) {
+  if (Epoch{slot.root_epoch()} != kTombstoneEpoch) {
+    return false;
+  }
+  const Result<proto::Root> root = decode_root(slot);
+  return root.is_ok() && root->is_tombstone();
 }
 
 }  // namespace
@@ -31,8 +42,9 @@ std::string make_slot_record_key(GroupId group_id, std::uint64_t volume_id) {
   return fmt::format("{}{:016x}", make_slot_key_prefix(group_id), volume_id);
 }
 
-RootReplica::RootReplica(ReplicaCaller caller, DriveStore& drive, GroupId group_id)
-    : caller_(caller), drive_(drive), group_id_(group_id) {
+RootReplica::RootReplica(ReplicaCaller caller, DriveStore& drive, GroupId group_id,
+                         DeletedVolumes& deleted_volumes)
+    : caller_(caller), drive_(drive), group_id_(group_id), deleted_volumes_(deleted_volumes) {
   const std::string prefix = make_slot_key_prefix(group_id);
   const auto& records = drive.get_records();
   for (auto record = records.lower_bound(prefix);
@@ -48,6 +60,7 @@ RootReplica::RootReplica(ReplicaCaller caller, DriveStore& drive, GroupId group_
                     drive.get_drive_id(), record->first);
     }
   }
+  erasure_task_ = erase_deleted_slots();
 }
 
 void RootReplica::apply_group(const proto::StripeGroup& group) {
@@ -128,6 +141,13 @@ Future<Result<proto::RootSlotResponse>> RootReplica::update_root(proto::UpdateRo
   *read.mutable_replica() = request.replica();
   Result<proto::RootSlotResponse> response = read_root(read);
   CO_RETURN_IF_ERROR(response);
+  if (request.lease_epoch() == 0 && !has_root(response->slot()) &&
+      !drive_.has_space_for_new_root()) {
+    co_return make_error(ErrorCode::kRefused,
+                         "drive_id={:x} has no space for the root of another volume; delete "
+                         "volumes or add larger drives",
+                         drive_.get_drive_id());
+  }
   CO_RETURN_IF_ERROR(apply_update(*response->mutable_slot(), request));
   if (lacks_predecessor(response->slot(), request)) {
     const TimePoint now = caller_.loop.get_time();
@@ -167,7 +187,9 @@ Result<proto::RootSlotResponse> RootReplica::read_root(
     return make_error(ErrorCode::kInvalidArgument, "volume_id=0 has no root");
   }
   proto::RootSlotResponse response;
-  if (const auto slot = slots_.find(request.volume_id()); slot != slots_.end()) {
+  if (is_volume_deleted(drive_, request.volume_id())) {
+    *response.mutable_slot() = make_tombstone_slot(request.volume_id());
+  } else if (const auto slot = slots_.find(request.volume_id()); slot != slots_.end()) {
     *response.mutable_slot() = slot->second;
   }
   response.mutable_slot()->set_volume_id(request.volume_id());
@@ -195,12 +217,33 @@ bool RootReplica::copy_slots(std::uint64_t after_volume_id, SlotList& slots) con
 
 Future<Status> RootReplica::merge_slots(const SlotList& slots) {
   DriveStore::RecordUpdates updates;
+  std::map<std::uint64_t, proto::RootSlot> merged_slots;
   for (const proto::RootSlot& other : slots) {
-    proto::RootSlot& slot = slots_[other.volume_id()];
+    if (is_volume_deleted(drive_, other.volume_id())) {
+      continue;
+    }
+    const auto [merged, is_first] = merged_slots.try_emplace(other.volume_id());
+    proto::RootSlot& slot = merged->second;
+    if (const auto known = slots_.find(other.volume_id()); is_first && known != slots_.end()) {
+      slot = known->second;
+    }
     merge_slot(slot, other);
     updates[make_slot_record_key(group_id_, slot.volume_id())] = slot.SerializeAsString();
   }
-  return updates.empty() ? Future<Status>::make_ready() : drive_.write_records(std::move(updates));
+  if (updates.empty()) {
+    return Future<Status>::make_ready();
+  }
+  Future<Status> write = drive_.write_records(std::move(updates));
+  // Other replicas would try to copy a slot that this one has refused.
+  if (write.is_ready() && !write.get_value().is_ok()) {
+    return write;
+  }
+  for (auto& [volume_id, slot] : merged_slots) {
+    if ((slots_[volume_id] = std::move(slot)).root_epoch() == to_integer(kTombstoneEpoch)) {
+      tombstone_stored_.notify_all();
+    }
+  }
+  return write;
 }
 
 Future<> RootReplica::repeat_record_write(DriveStore::RecordUpdates updates) {
@@ -279,6 +322,10 @@ Future<bool> RootReplica::merge_source(proto::RootReplicaAddress source) {
     if (status.is_ok()) {
       status = co_await merge_slots(page->slots());
     }
+    // The ranges come last, since they have the tombstones that left the slots meanwhile.
+    if (status.is_ok() && !page->has_more()) {
+      status = co_await deleted_volumes_.copy_ranges(drive_, DriveId{source.drive_id()});
+    }
     if (!status.is_ok()) {
       co_await caller_.loop.sleep_for(backoff.take_delay());
       continue;
@@ -322,6 +369,39 @@ Future<> RootReplica::hand_over_slots() {
       updates[make_slot_record_key(group_id_, slot.volume_id())] = std::nullopt;
     }
     COUNT_PROBE("stripe_root.slots_handed_over");
+    co_await repeat_record_write(std::move(updates));
+  }
+}
+
+Future<> RootReplica::erase_deleted_slots() {
+  while (true) {
+    co_await caller_.loop.sleep_for(kErasureDelay);
+    Future<> new_range = deleted_volumes_.wait_for_change();
+    Future<> new_tombstone = tombstone_stored_.wait();
+    std::map<std::uint64_t, std::string> keys;
+    for (auto slot = slots_.begin();
+         slot != slots_.end() && keys.size() < DeletedVolumes::kMaxReplacedCount; ++slot) {
+      if (is_tombstone_slot(slot->second) || is_volume_deleted(drive_, slot->first)) {
+        keys[slot->first] = make_slot_record_key(group_id_, slot->first);
+      }
+    }
+    if (keys.empty()) {
+      co_await wait_for_any(new_range, new_tombstone);
+      continue;
+    }
+    const Status status = co_await deleted_volumes_.replace_records(drive_, keys);
+    if (!status.is_ok()) {
+      co_await caller_.loop.sleep_for(kRefusalLifetime);
+      continue;
+    }
+    // A repeated update may have written a slot again before its range was durable.
+    DriveStore::RecordUpdates updates;
+    for (const auto& [volume_id, key] : keys) {
+      slots_.erase(volume_id);
+      refusals_.erase(volume_id);
+      updates[key] = std::nullopt;
+    }
+    COUNT_PROBE("stripe_root.tombstones_joined");
     co_await repeat_record_write(std::move(updates));
   }
 }

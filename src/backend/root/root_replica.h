@@ -10,6 +10,8 @@
 
 namespace twinblk::stripe {
 
+class DeletedVolumes;
+
 std::string make_slot_record_key(GroupId group_id, std::uint64_t volume_id);
 
 // One drive's replica of one root group.
@@ -23,7 +25,8 @@ std::string make_slot_record_key(GroupId group_id, std::uint64_t volume_id);
 class RootReplica {
  public:
   // Loads the group's slots. The arguments' references outlive it.
-  RootReplica(ReplicaCaller caller, DriveStore& drive, GroupId group_id);
+  RootReplica(ReplicaCaller caller, DriveStore& drive, GroupId group_id,
+              DeletedVolumes& deleted_volumes);
 
   // Ignores a version that is not newer.
   void apply_group(const proto::StripeGroup& group);
@@ -62,6 +65,8 @@ class RootReplica {
   // Returns whether the source was authoritative when the merge began.
   Future<bool> merge_source(proto::RootReplicaAddress source);
   Future<> hand_over_slots();
+  // Replaces the slots of deleted volumes with the drive's ranges.
+  Future<> erase_deleted_slots();
 
   ReplicaCaller caller_;
   DriveStore& drive_;
@@ -73,6 +78,9 @@ class RootReplica {
   std::map<std::uint64_t, proto::RootSlot> slots_;  // By volume id, with the unsynced updates.
   std::map<std::uint64_t, Refusals> refusals_;      // By volume id.
   Future<> version_task_;
+  DeletedVolumes& deleted_volumes_;
+  Condition tombstone_stored_;
+  Future<> erasure_task_;
 };
 
 }  // namespace twinblk::stripe

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "backend/root/deleted_volumes.h"
 #include "backend/root/root_replica.h"
 #include "proto/control.pb.h"
 
@@ -93,7 +94,8 @@ class RootService final : public ServerService {
     if (group.kind() == proto::StripeGroup::ROOTS) {
       const GroupId group_id{group.id()};
       const ReplicaCaller caller{context_.loop, context_.rpc_client, context_.groups};
-      replicas_.try_emplace({drive.get_drive_id(), group_id}, caller, drive, group_id)
+      replicas_
+          .try_emplace({drive.get_drive_id(), group_id}, caller, drive, group_id, deleted_volumes_)
           .first->second.apply_group(group);
     }
   }
@@ -133,6 +135,7 @@ class RootService final : public ServerService {
   }
 
   ServerContext& context_;
+  DeletedVolumes deleted_volumes_{context_};
   std::map<std::pair<DriveId, GroupId>, RootReplica> replicas_;
   Future<> directory_task_;
 };

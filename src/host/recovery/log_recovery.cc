@@ -367,6 +367,12 @@ Future<RecoveredLog> acquire_root_for_log(LeaseScope& scope, RefusalTracker& ref
       status = co_await acquisition.align_index(index);
     }
     co_await refusal_tracker.record_availability(acquisition.get_refusal(), no_reports);
+    // The handover has opened a fragment. Only a recovery seals it without the root, and a detach
+    // or a deletion waits for that.
+    if (status.get_code() == ErrorCode::kRefused) {
+      COUNT_PROBE("host.handover_ended_by_refusal");
+      scope.end_session();
+    }
     if (status.is_ok()) {
       RecoveredLog recovered{.index = std::move(index), .root = acquisition.take_root()};
       co_return std::move(recovered);

@@ -137,13 +137,13 @@ class CollectionRound {
     return count;
   }
 
-  // While collection is behind, the guest may write half of what it frees. Only dead pages put it
+  // While collection is behind, the guest may write half of what it frees. Parity does not put it
   // behind: the guest has no part in stripes whose code has become too narrow.
   void update_staging_credit() {
     const StripeTable::Totals& totals = context_.stripes.get_totals();
     const double allowance =
         get_deferred_allowance(context_, context_.store.get_policy()) + kMaxExcessAllowance;
-    const double excess_pages = static_cast<double>(totals.data_page_count) -
+    const double excess_pages = static_cast<double>(totals.data_unit_page_count) -
                                 (1 + allowance) * static_cast<double>(totals.live_page_count);
     if (excess_pages > kMaxExcessStripeCount * context_.options.stripe_data_page_count) {
       COUNT_PROBE("stripe_volume.collection_behind");
@@ -229,11 +229,12 @@ class CollectionRound {
     victim_bytes_ += stripe.descriptor.get_raw_bytes();
     if (victim.status.is_ok()) {
       emptied_stripes_.push_back(stripe.descriptor.ordinal);
-      const double raw_page_count = static_cast<double>(stripe.descriptor.get_raw_bytes()) /
-                                    get_raw_bytes_per_page(context_.store.get_policy().usual_code);
-      freed_page_count_ += std::max<std::int64_t>(stripe.descriptor.data_page_count,
-                                                  static_cast<std::int64_t>(raw_page_count)) -
-                           std::ssize(victim.blocks);
+      // A wider code frees space too.
+      const double raw_factor = get_raw_bytes_per_page(stripe.descriptor.stored.code) /
+                                get_raw_bytes_per_page(context_.store.get_policy().usual_code);
+      freed_page_count_ +=
+          static_cast<std::int64_t>(std::max(raw_factor, 1.0) * stripe.descriptor.data_page_count) -
+          std::ssize(victim.blocks);
     } else {
       COUNT_PROBE("stripe_volume.kept_unreadable_stripe");
       spdlog::warn("volume_id={}: cannot collect stripe={}: {}", context_.options.volume_id,

@@ -3,6 +3,14 @@
 #include "backend/volume/map/overlay.h"
 
 namespace twinblk::stripe {
+namespace {
+
+std::uint64_t count_data_unit_pages(const StripeDescriptor& descriptor) {
+  const auto& [pointer, code] = descriptor.stored;
+  return descriptor.has_data() ? code.get_unit_page_count(pointer.page_count) * code.data_count : 0;
+}
+
+}  // namespace
 
 void StripeTable::add_stripe(const StripeDescriptor& descriptor, const PageBitmap& live_pages,
                              std::uint64_t record_number) {
@@ -12,7 +20,7 @@ void StripeTable::add_stripe(const StripeDescriptor& descriptor, const PageBitma
   set_live_pages(*stripe, live_pages);
   const std::uint32_t page_count = descriptor.stored.pointer.page_count;
   totals_.page_count += page_count;
-  totals_.data_page_count += descriptor.data_page_count;
+  totals_.data_unit_page_count += count_data_unit_pages(descriptor);
   totals_.plaintext_page_count += descriptor.key_id == 0 ? descriptor.data_page_count : 0;
   get_raw_total(descriptor) += descriptor.get_raw_bytes();
   if ((descriptor.has_data() ? descriptor.data_page_count : page_count) * 4 < full_page_count_) {
@@ -27,7 +35,7 @@ StripeDescriptor StripeTable::remove_stripe(Ordinal ordinal) {
   const StripeDescriptor descriptor = node.mapped()->descriptor;
   totals_.live_page_count -= node.mapped()->live_page_count;
   totals_.page_count -= descriptor.stored.pointer.page_count;
-  totals_.data_page_count -= descriptor.data_page_count;
+  totals_.data_unit_page_count -= count_data_unit_pages(descriptor);
   totals_.plaintext_page_count -= descriptor.key_id == 0 ? descriptor.data_page_count : 0;
   get_raw_total(descriptor) -= descriptor.get_raw_bytes();
   undersized_ordinals_.erase(ordinal);

@@ -32,7 +32,7 @@ class StripeTable {
   struct Totals {
     std::uint64_t live_page_count = 0;
     std::uint64_t page_count = 0;
-    std::uint64_t data_page_count = 0;  // Live or not.
+    std::uint64_t data_unit_page_count = 0;  // The part of data_raw_bytes that is not parity.
     std::uint64_t data_raw_bytes = 0;
     std::uint64_t map_raw_bytes = 0;
     std::uint64_t plaintext_page_count = 0;  // The data pages without a key, live or not.

@@ -141,7 +141,8 @@ TEST_F(ChangingDrivesTest, DriveThatReplacesARebuiltOneGetsGroups) {
 TEST_F(ChangingDrivesTest, RebuiltDriveDoesNotEndTheDeferralOfAPlannedStop) {
   lose_second_drive();
   const std::uint32_t group_count = count_groups(0);
-  get_server(0).record.set_is_stopping(true);
+  get_server(0).record.mutable_shards(0)->set_incarnation(1);
+  get_server(0).record.set_stopping_incarnation(1);
   cluster_->stop_server(get_server(0));
   get_simulator().run_for(60s);
   EXPECT_EQ(count_groups(0), group_count);

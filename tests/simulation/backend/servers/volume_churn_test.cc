@@ -112,7 +112,9 @@ TEST_F(VolumeChurnTest, DrivesThatEarlierReleasesFilledWithTombstonesRecover) {
   }
   ASSERT_NO_FATAL_FAILURE(expect_harmless_restarts());
   get_simulator().run_for(5s);
-  EXPECT_TRUE(create_volume().is_ok());
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_TRUE(create_volume().is_ok()) << count;
+  }
   expect_tombstone(first_record);
 }
 
