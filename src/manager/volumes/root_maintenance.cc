@@ -7,7 +7,9 @@
 #include <ranges>
 #include <utility>
 
+#include "backend/client/stripe_client.h"
 #include "backend/root/root_client.h"
+#include "backend/volume/snapshot_reader.h"
 #include "base/probe.h"
 #include "manager/placement/group_controller.h"
 #include "manager/snapshots/snapshot_records.h"
@@ -68,6 +70,19 @@ Future<Result<bool>> check_records_refer_to(ManagerContext& context, std::uint64
       std::ranges::any_of(std::views::values(cache.get_volumes()), is_clone) ||
       std::ranges::any_of(std::views::values(cache.get_image_table().get_images()), is_image) ||
       std::ranges::any_of(exports, may_be_export);
+}
+
+// True if the checkpoint, the index or a commit record is lost, and with it the references.
+Future<bool> check_for_lost_map(ManagerContext& context, stripe::GroupDirectory& groups,
+                                stripe::RootRegister& root_register, VolumeId volume_id) {
+  stripe::StripeClient client(context.loop, context.rpc_client, groups);
+  const auto store = client.open_store(volume_id, Epoch{0});
+  // No snapshot has the id zero, so an intact map gives kNotFound.
+  stripe::SnapshotReaderOptions options{.volume_id = volume_id,
+                                        .memory = stripe::create_map_memory(kMiB)};
+  const Result<std::unique_ptr<stripe::SnapshotReader>> reader =
+      co_await stripe::open_snapshot_reader(context.loop, *store, root_register, options);
+  co_return reader.get_status().get_code() == ErrorCode::kCorruption;
 }
 
 }  // namespace
@@ -169,9 +184,15 @@ Future<Status> RootMaintenance::keep_root_lease(Operation& operation, std::uint6
                                      VolumeId{volume_id}, stripe::GroupId{record.root_group_id()});
     const Result<proto::Root> root = co_await root_register->read_root();
     Result<bool> may_be_needed = !root.is_ok() || !root->is_tombstone();
-    if (root.get_status().get_code() == ErrorCode::kRefused) {
+    if (root.is_ok() ? *may_be_needed : root.get_status().get_code() == ErrorCode::kRefused) {
       may_be_needed = co_await check_records_refer_to(context_, volume_id);
       CO_RETURN_IF_ERROR(may_be_needed);
+      // Otherwise the holder reports the end of the last reference.
+      if (root.is_ok() && !*may_be_needed) {
+        const bool is_lost =
+            co_await check_for_lost_map(context_, groups_, *root_register, VolumeId{volume_id});
+        may_be_needed = !is_lost;
+      }
     }
     if (!*may_be_needed) {
       record.set_deletion_phase(proto::VolumeRecord::UNREFERENCED);
