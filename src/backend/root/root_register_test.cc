@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "backend/root/replica_calls.h"
+#include "backend/root/deleted_volumes.h"
 #include "backend/root/root_replica.h"
 #include "backend/root/root_slot.h"
 #include "backend/root/test_cluster.h"
@@ -266,6 +267,17 @@ std::string mutate_bytes(std::string bytes, RandomSource& random) {
   return bytes;
 }
 
+// For a replica without a server.
+struct UnservedRanges {
+  explicit UnservedRanges(ReplicaCaller caller)
+      : rpc_server(caller.loop),
+        context{caller.loop, caller.rpc_client, rpc_server, caller.groups} {}
+
+  RpcServer rpc_server;
+  ServerContext context;
+  DeletedVolumes deleted_volumes{context};
+};
+
 TEST_F(RootRegisterTest, MutatedRequestsAndRecordsLeaveOnlyValidSlots) {
   RandomSource& random = simulator.get_random();
   const ServerProcess& server = *servers[0].process;
@@ -278,7 +290,8 @@ TEST_F(RootRegisterTest, MutatedRequestsAndRecordsLeaveOnlyValidSlots) {
     for (const auto& [key, value] : server.drive.records) {
       drive.records[key] = mutate_bytes(value, random);
     }
-    RootReplica replica(get_caller(host_), drive, kRootGroupId);
+    UnservedRanges ranges(get_caller(host_));
+    RootReplica replica(get_caller(host_), drive, kRootGroupId, ranges.deleted_volumes);
     proto::StripeGroup group;
     std::ignore = group.ParseFromString(drive.records.begin()->second);
     group.set_version(table.group.version());
@@ -308,7 +321,8 @@ TEST_F(RootRegisterTest, MutatedRequestsAndRecordsLeaveOnlyValidSlots) {
 
 TEST_F(RootRegisterTest, MutatedMergesNeverLowerRootOrFence) {
   MemoryDrive drive(host_.loop, DriveId{1});
-  RootReplica replica(get_caller(host_), drive, kRootGroupId);
+  UnservedRanges ranges(get_caller(host_));
+  RootReplica replica(get_caller(host_), drive, kRootGroupId, ranges.deleted_volumes);
   replica.apply_group(create_root_group(kRootGroupId, {DriveId{1}},
                                         [](DriveId) { return RootMemberObservation{1}; }));
   simulator.run_for(seconds(1));

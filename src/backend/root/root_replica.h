@@ -7,6 +7,7 @@
 
 #include "backend/api/drive_store.h"
 #include "backend/root/replica_calls.h"
+#include "base/synchronization.h"
 
 namespace twinblk::stripe {
 

@@ -39,7 +39,7 @@ class LostVolumeDeletionTest : public ScriptedFixture {
   }
 };
 
-TEST_F(LostVolumeDeletionTest, VolumeThatLosesItsRootDuringAMoveCanBeDeleted) {
+TEST_F(LostVolumeDeletionTest, VolumeThatLosesItsRootDuringAMoveReturnsAndCanBeDeleted) {
   start_cluster();
   cluster->permit_data_errors();
   ASSERT_OK(write_block(*owner, 0, 1));
@@ -53,11 +53,9 @@ TEST_F(LostVolumeDeletionTest, VolumeThatLosesItsRootDuringAMoveCanBeDeleted) {
   ASSERT_TRUE(
       simulator->run_until([&] { return read_record().lease().host() == destination.name; }, 10s));
   ASSERT_NO_FATAL_FAILURE(destroy_and_abandon_nodes(cluster->list_nodes(NodeType::kStorage)));
-  admin::v1::AttachVolumeRequest attach;
-  attach.set_name(kVolumeName);
-  attach.set_host(destination.name);
-  attach.set_force(true);
-  EXPECT_EQ(call_manager(&Manager::attach_volume, attach).get_code(), ErrorCode::kRefused);
+  admin::v1::AbortMigrationRequest abort;
+  abort.set_name(kVolumeName);
+  EXPECT_EQ(call_manager(&Manager::abort_migration, abort).get_message(), "ok");
   detach_and_delete_volume();
 }
 
