@@ -106,7 +106,8 @@ class HeldVolume final : public CommittingVolume {
       const RootState state = make_root_state();
       const bool is_applying = volume_->is_applying_commit();
       if (!is_applying &&
-          (state.version != known.version || state.host_share_bytes != known.host_share_bytes)) {
+          (state.version != known.version || state.host_share_bytes != known.host_share_bytes ||
+           state.is_space_exhausted != known.is_space_exhausted)) {
         co_return state;
       }
       Future<CommitState> commit =
@@ -173,6 +174,7 @@ class HeldVolume final : public CommittingVolume {
     const CommitState commit = volume_->get_commit_state();
     RootState state{commit.version, commit.destaged_sequence, commit.acknowledged_sequence,
                     clients_.groups.get_space().host_share_bytes};
+    state.is_space_exhausted = clients_.groups.get_space().is_exhausted;
     if (const VolumeUsage usage = volume_->get_usage(); usage.is_known) {
       state.live_bytes = usage.live_bytes;
     }
