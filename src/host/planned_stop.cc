@@ -34,6 +34,9 @@ class PlannedStop {
     // The local guests are served for as long as other hosts delay the stop.
     const bool is_mirror_sealed = co_await wait_for_seals(/*is_service_ended=*/false);
     const bool is_owner_sealed = co_await wait_for_seals(/*is_service_ended=*/true);
+    if (manager_silence_ < kManagerSilenceTimeout) {
+      co_await store_all_usage();
+    }
     if (is_mirror_sealed && is_owner_sealed) {
       co_return;
     }
@@ -49,6 +52,27 @@ class PlannedStop {
   }
 
  private:
+  static Future<> store_final_usage(EventLoop& loop, VolumeController& controller) {
+    const auto pin = controller.pin_controller();
+    co_await store_usage(controller.get_metadata());
+    while (has_unstored_usage(controller.get_metadata())) {
+      co_await loop.sleep_for(kPollInterval);
+      co_await store_usage(controller.get_metadata());
+    }
+  }
+
+  // A seal has stored the counts of its volume, but not those of one that has moved away.
+  Future<> store_all_usage() {
+    std::vector<Future<>> stores;
+    for (const auto& [volume_id, controller] : controllers_) {
+      stores.push_back(store_final_usage(context_.loop, *controller));
+    }
+    Future<> timer = context_.loop.sleep_for(kManagerSilenceTimeout);
+    for (Future<>& store : stores) {
+      co_await wait_for_any(store, timer);
+    }
+  }
+
   bool is_this_process(const proto::Copy& copy) const {
     return copy.host() == context_.identity.host() &&
            copy.incarnation() == context_.identity.incarnation();

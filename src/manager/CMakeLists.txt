@@ -1,5 +1,5 @@
 add_component(manager
-  LIBRARIES twinblk_stripe twinblk_layers twinblk_metadata twinblk_rpc
+  LIBRARIES twinblk_stripe twinblk_layers twinblk_metadata twinblk_mirror twinblk_rpc
     twinblk_stripe_placement twinblk_stripe_client twinblk_stripe_volume
   TEST_LIBRARIES twinblk_simulation twinblk_stripe_backend twinblk_stripe_node)
 

@@ -54,7 +54,8 @@ stripe::ClusterInventory make_inventory(const MetadataCache& cache) {
     return entry.second.role() == proto::NODE_ROLE_HOST && !entry.second.is_removed();
   });
   return {cache.list_storage_nodes(), static_cast<std::size_t>(host_count),
-          cache.get_volumes().size()};
+          cache.get_volumes().size(),
+          Transaction::Comparison{kFlagVersionKey, cache.get_entry_revision(kFlagVersionKey)}};
 }
 
 class ActiveManager final : public Manager {

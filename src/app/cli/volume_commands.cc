@@ -87,6 +87,7 @@ Json convert_to_json(const Volume& volume) {
       {"flatten_remaining_bytes", make_statistic(volume.flatten_remaining_bytes())},
       {"parent_snapshot", make_nullable(volume.parent_snapshot())},
       {"salvaged_from", make_nullable(volume.salvaged_from())},
+      {"has_outdated_blocks", volume.has_outdated_blocks()},
       {"unreadable_bytes", volume.unreadable_bytes()},
       {"unreadable_ranges", convert_unreadable_ranges(volume)},
       {"problem", make_nullable(volume.problem())}};
@@ -274,9 +275,15 @@ Status salvage_volume(const Invocation& invocation, const SalvageVolumeRequest& 
   RETURN_IF_ERROR(volume);
   return print_result(
       invocation, convert_to_json(*volume),
-      fmt::format("Copied what the backend holds of {} into {}. It lacks recent "
-                  "writes, so check its file system before use.\n{}",
-                  request.name(), completed.target_name(), format_unreadable_ranges(*volume)));
+      fmt::format(
+          "Copied what the backend holds of {} into {}. It lacks recent "
+          "writes, so check its file system before use.\n{}{}",
+          request.name(), completed.target_name(),
+          volume->has_outdated_blocks()
+              ? "It also lacks some earlier writes. Their blocks are unknown, and have older "
+                "contents.\n"
+              : "",
+          format_unreadable_ranges(*volume)));
 }
 
 Status delete_volume(const Invocation& invocation, const DeleteVolumeRequest& request) {

@@ -18,6 +18,8 @@ struct Extent {
   BlockData data;  // Empty for zeroes.
   // Set by a read of zeroes that no write has covered, as opposed to zeroes that one has stored.
   bool is_unwritten = false;
+  // Only in a write, and without data: reads of the blocks fail until they are written again.
+  bool is_lost = false;
 
   bool is_zero() const { return data.bytes.is_empty(); }
 };

@@ -12,6 +12,9 @@ namespace twinblk {
 // A clone has at most this many ancestors. A salvage that exceeds it flattens its target.
 inline constexpr std::size_t kMaxParentCount = 16;
 
+// Denotes no snapshot, but all that a damaged map still locates of the volume's committed contents.
+inline constexpr std::uint64_t kRemainingStateId = UINT64_MAX;
+
 struct SnapshotAddress {
   VolumeId volume_id{};
   std::uint64_t root_group_id = 0;

@@ -284,7 +284,13 @@ Future<Result<std::vector<Extent>>> BlockReader::read_blocks(BlockRange range, R
   const Result<std::vector<MapEntry>> entries =
       co_await load_entries(plan_lookup(range, *generations), source.store);
   CO_RETURN_IF_ERROR(entries);
-  ReadPlan plan = plan_read(context_, range, list_visible_entries(*entries, *generations));
+  const std::vector<MapEntry> visible = list_visible_entries(*entries, *generations);
+  if (const auto lost = std::ranges::find(visible, Location::kLost, &MapEntry::location);
+      lost != visible.end()) {
+    co_return describe_read_error(context_.options.volume_id, lost->get_range(),
+                                  Status(ErrorCode::kCorruption, "its last write is lost"));
+  }
+  ReadPlan plan = plan_read(context_, range, visible);
   std::vector<Result<Buffer>> buffers =
       co_await read_runs(source.store, std::move(plan.requests), Traffic::kGuestRead);
   for (std::size_t index = 0; index < buffers.size(); ++index) {
@@ -321,7 +327,8 @@ Future<Result<WrittenRanges>> BlockReader::find_written_ranges(BlockRange range,
     CO_RETURN_IF_ERROR(entries);
     for (const MapEntry& entry : list_visible_entries(*entries, *generations)) {
       if (entry.location != Location::kUnwritten) {
-        append_range(entry.has_data() ? ranges.allocated : ranges.zeroed, entry.get_range());
+        append_range(entry.location == Location::kZeroed ? ranges.zeroed : ranges.allocated,
+                     entry.get_range());
       }
     }
     range = {slice.get_end(), range.count - slice.count};

@@ -118,6 +118,10 @@ Future<Result<CommitState>> commit_guest_blocks(VolumeContext& context, StripeBa
     }
     LoadedCommitRecord loaded = create_record(context, batch.get_written_stripes(), contents);
     add_changes(loaded.record, context, root, changes);
+    if (std::ranges::count(contents.zero_entries, Location::kLost, &MapEntry::location) > 0) {
+      root.set_has_lost_blocks(true);
+      set_required_features(root);
+    }
     Future<Result<StoredStripe>> write = batch.has_open_stripe()
                                              ? write_in_open_stripe(batch, contents, loaded.record)
                                              : write_in_own_stripes(context, loaded);

@@ -6,6 +6,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "backend/api/layered_volume.h"
+#include "backend/volume/map/damaged_map.h"
+#include "backend/volume/map/live_bitmaps.h"
+#include "backend/volume/map/map_loading_steps.h"
 #include "base/backoff.h"
 #include "base/probe.h"
 
@@ -14,32 +18,10 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr std::size_t kMaxSummaryReadCount = 128;  // In progress.
-constexpr std::size_t kMaxPageReadCount = 2048;
+constexpr Duration kMaxRetryInterval = std::chrono::seconds(5);
 
 Status make_corruption_error(const VolumeContext& context, std::string_view cause) {
   return make_error(ErrorCode::kCorruption, "volume_id={}: {}", context.options.volume_id, cause);
-}
-
-// Returns the records after `checkpoint_number`, oldest first.
-Future<Result<std::vector<LoadedCommitRecord>>> read_records(VolumeContext& context,
-                                                             std::uint64_t checkpoint_number) {
-  std::vector<LoadedCommitRecord> records;
-  for (std::optional<StoredStripe> next = get_last_commit(context.root); next;) {
-    Result<LoadedCommitRecord> loaded =
-        co_await read_commit_record(context.store, *next, Traffic::kGuestRead);
-    CO_RETURN_IF_ERROR(loaded);
-    const std::uint64_t number = loaded->record.number;
-    const bool is_oldest = number - 1 == checkpoint_number;
-    next = is_oldest ? std::nullopt : loaded->record.predecessor;
-    if (number <= checkpoint_number || (!is_oldest && !next) ||
-        (!records.empty() && number + 1 != records.back().record.number)) {
-      co_return make_corruption_error(context, "the commit records are not consecutive");
-    }
-    records.push_back(std::move(*loaded));
-  }
-  std::ranges::reverse(records);
-  co_return std::move(records);
 }
 
 // Each ordinal must be added once, and only a data stripe of the checkpoint may be removed.
@@ -66,96 +48,6 @@ Status validate_ordinals(const VolumeContext& context, const Checkpoint& checkpo
   return is_valid ? Status{} : make_corruption_error(context, "a stripe ordinal is invalid");
 }
 
-// Skips the records above `max_generation`.
-Future<Result<Overlay>> replay_records(VolumeContext& context,
-                                       std::vector<LoadedCommitRecord> records,
-                                       Generation max_generation) {
-  std::erase_if(records, [max_generation](const LoadedCommitRecord& loaded) {
-    return loaded.record.generation > max_generation;
-  });
-  std::vector<StripeDescriptor> stripes;
-  for (const LoadedCommitRecord& loaded : records) {
-    for (const AddedStripe& stripe : loaded.record.added_stripes) {
-      stripes.push_back(stripe.descriptor);
-    }
-  }
-  std::deque<Future<Result<std::vector<MapEntry>>>> reads;
-  auto next_stripe = stripes.begin();
-  Overlay overlay;
-  for (const LoadedCommitRecord& loaded : records) {
-    for (const AddedStripe& stripe : loaded.record.added_stripes) {
-      while (reads.size() < kMaxSummaryReadCount && next_stripe != stripes.end()) {
-        reads.push_back(read_summary(context.store, *next_stripe++, Traffic::kGuestRead));
-      }
-      const Result<std::vector<MapEntry>> summary = co_await reads.front();
-      reads.pop_front();
-      CO_RETURN_IF_ERROR(summary);
-      for (const MapEntry& entry : *summary) {
-        if (stripe.applied_pages.has_page(get_page(entry.location))) {
-          overlay.assign_entry(entry);
-        }
-      }
-      co_await context.loop.yield();
-    }
-    for (const MapEntry& entry : loaded.record.zero_entries) {
-      overlay.assign_entry(entry);
-    }
-  }
-  co_return std::move(overlay);
-}
-
-// Returns the items of all `pages`, in order.
-template <typename Item>
-Future<Result<std::vector<Item>>> read_items(
-    VolumeContext& context, const StripeTable& stripes, std::span<const PageReference> pages,
-    Result<std::vector<Item>> (*decode_page)(std::span<const std::byte>), Traffic traffic) {
-  std::vector<Item> items;
-  while (!pages.empty()) {
-    std::vector<RunRequest> requests;
-    for (const PageReference& page : pages.first(std::min(pages.size(), kMaxPageReadCount))) {
-      requests.push_back(stripes.create_request(page.location, page.checksum));
-    }
-    pages = pages.subspan(requests.size());
-    const std::vector<Result<Buffer>> buffers =
-        co_await read_runs(context.store, std::move(requests), traffic);
-    for (const Result<Buffer>& buffer : buffers) {
-      CO_RETURN_IF_ERROR(buffer);
-      const Result<std::vector<Item>> page_items = decode_page(buffer->get_bytes());
-      CO_RETURN_IF_ERROR(page_items);
-      items.insert(items.end(), page_items->begin(), page_items->end());
-      co_await context.loop.yield();
-    }
-  }
-  co_return std::move(items);
-}
-
-Future<Result<std::shared_ptr<MapTree>>> read_tree(VolumeContext& context,
-                                                   const Checkpoint& checkpoint) {
-  StripeTable map_stripes(context.options.stripe_data_page_count);
-  for (const StripeDescriptor& stripe : checkpoint.live_stripes) {
-    if (!stripe.has_data()) {
-      map_stripes.add_pointer(stripe.ordinal, stripe.stored.pointer, stripe.key_id);
-    }
-  }
-  Result<std::vector<PageReference>> leaves = co_await read_items(
-      context, map_stripes, checkpoint.index_pages, decode_index_page, Traffic::kGuestRead);
-  CO_RETURN_IF_ERROR(leaves);
-  if (std::ranges::adjacent_find(*leaves, std::greater_equal(), &PageReference::first_key) !=
-      leaves->end()) {
-    co_return make_corruption_error(context, "the map's leaves are not sorted");
-  }
-  auto tree = std::make_shared<MapTree>(
-      MapTree{std::move(*leaves), checkpoint.index_pages, checkpoint.bitmap_pages});
-  tree->catalog = std::make_shared<proto::SnapshotCatalog>(checkpoint.catalog);
-  for (const PageReference& leaf : tree->leaves) {
-    tree->snapshot_block_count += leaf.summary.snapshot_block_count;
-  }
-  for (const MapEntry& entry : checkpoint.deferred_entries) {
-    tree->deferred.assign_entry(entry);
-  }
-  co_return std::move(tree);
-}
-
 void adopt_checkpoints(VolumeContext& context, std::vector<StoredStripe> record_parts) {
   const std::optional<StoredStripe> latest = get_checkpoint(context.root);
   if (!latest) {
@@ -170,7 +62,15 @@ void adopt_checkpoints(VolumeContext& context, std::vector<StoredStripe> record_
   context.checkpoints.push_back({version, latest->pointer, std::move(record_parts)});
 }
 
-// It changes `context` only if it succeeds.
+// A later holder, or the writer of a reader's root, may have deleted the stripes that a load needs.
+Future<Result<bool>> check_root_is_current(VolumeContext& context) {
+  const Result<proto::Root> root = co_await context.root_register.read_root();
+  CO_RETURN_IF_ERROR(root);
+  co_return get_root_version(*root) <= get_root_version(context.root);
+}
+
+// Skips the entries of the records above `max_generation`. It changes `context` only if it
+// succeeds.
 Future<Status> load_entries(VolumeContext& context, Generation max_generation) {
   Result<LoadedCheckpoint> loaded = LoadedCheckpoint{};
   if (const std::optional<StoredStripe> stripe = get_checkpoint(context.root)) {
@@ -178,20 +78,33 @@ Future<Status> load_entries(VolumeContext& context, Generation max_generation) {
     CO_RETURN_IF_ERROR(loaded);
   }
   const Checkpoint& checkpoint = loaded->checkpoint;
-  Future<Result<std::shared_ptr<MapTree>>> tree_read = read_tree(context, checkpoint);
-  const Result<std::vector<LoadedCommitRecord>> records =
-      co_await read_records(context, checkpoint.record_number);
-  CO_RETURN_IF_ERROR(records);
-  CO_RETURN_IF_ERROR(validate_ordinals(context, checkpoint, *records));
+  Future<Result<std::shared_ptr<MapTree>>> tree_read = read_tree(context, checkpoint, std::nullopt);
+  const RecordChain chain = co_await read_record_chain(context, checkpoint.record_number);
+  CO_RETURN_IF_ERROR(chain.status);
+  const std::vector<LoadedCommitRecord>& records = chain.records;
+  CO_RETURN_IF_ERROR(validate_ordinals(context, checkpoint, records));
   const auto catalog = std::make_shared<proto::SnapshotCatalog>(checkpoint.catalog);
-  for (const LoadedCommitRecord& item : *records) {
+  std::vector<LoadedCommitRecord> replayed_records;
+  for (const LoadedCommitRecord& item : records) {
     const CommitRecord& record = item.record;
     CO_RETURN_IF_ERROR(
         apply_catalog_changes(record.changes, record.sequence, record.generation, *catalog));
+    if (record.generation <= max_generation) {
+      replayed_records.push_back(item);
+    }
   }
-  Result<Overlay> overlay = co_await replay_records(context, *records, max_generation);
-  CO_RETURN_IF_ERROR(overlay);
+  Overlay no_entries;
+  ReplayedEntries entries =
+      co_await replay_records(context, replayed_records, std::move(no_entries));
+  CO_RETURN_IF_ERROR(entries.status);
   Result<std::shared_ptr<MapTree>> tree = co_await tree_read;
+  if (is_loss(tree.get_status())) {
+    const Result<bool> is_current = co_await check_root_is_current(context);
+    if (is_current.is_ok() && *is_current) {
+      tree = co_await read_tree(context, checkpoint,
+                                find_checkpoint_generation(context.root, records));
+    }
+  }
   CO_RETURN_IF_ERROR(tree);
 
   for (const StripeDescriptor& stripe : checkpoint.live_stripes) {
@@ -201,31 +114,14 @@ Future<Status> load_entries(VolumeContext& context, Generation max_generation) {
     }
   }
   context.checkpoint_record_number = checkpoint.record_number;
-  for (const LoadedCommitRecord& record : *records) {
+  for (const LoadedCommitRecord& record : records) {
     context.add_record(record);
   }
   adopt_checkpoints(context, std::move(loaded->record_parts));
-  context.committed = std::move(*overlay);
+  context.committed = std::move(entries.overlay);
   context.tree = std::move(*tree);
   context.set_catalog(catalog);
   context.update_memory_usage();
-  co_return Status{};
-}
-
-Future<Status> load_bitmaps(VolumeContext& context) {
-  const Result<std::vector<LiveBitmap>> bitmaps =
-      co_await read_items(context, context.stripes, context.tree->bitmap_pages, decode_bitmap_page,
-                          Traffic::kBackground);
-  CO_RETURN_IF_ERROR(bitmaps);
-  for (std::size_t index = 0; index < bitmaps->size(); ++index) {
-    const LiveBitmap& bitmap = (*bitmaps)[index];
-    if (LiveStripe* stripe = context.stripes.find_stripe(bitmap.ordinal)) {
-      context.stripes.set_live_pages(*stripe, bitmap.pages);
-    }
-    if (index % kSliceLength == 0) {
-      co_await context.loop.yield_to_requests();
-    }
-  }
   co_return Status{};
 }
 
@@ -233,7 +129,7 @@ Future<Status> load_all_entries(VolumeContext& context) {
   return load_entries(context, kMaxGeneration);
 }
 
-constexpr std::array kLoadSteps = {load_all_entries, load_bitmaps};
+constexpr std::array kLoadSteps = {load_all_entries, load_live_bitmaps};
 
 // A later holder may have deleted the stripes that the load needs.
 Future<> detect_fence(VolumeContext& context) {
@@ -246,8 +142,20 @@ Future<> detect_fence(VolumeContext& context) {
 
 }  // namespace
 
-Future<Status> load_snapshot_map(VolumeContext& context) {
+Future<Status> load_snapshot_map(VolumeContext& context, std::uint64_t snapshot_id) {
+  if (snapshot_id == kRemainingStateId) {
+    co_return co_await load_damaged_map(context);
+  }
   const Status status = co_await load_entries(context, get_open_generation(context.root) - 1);
+  if (is_loss(status)) {
+    const Result<bool> is_current = co_await check_root_is_current(context);
+    if (!is_current.is_ok() || !*is_current) {
+      co_return status;
+    }
+    const Status damaged_status = co_await load_damaged_map(context);
+    CO_RETURN_IF_ERROR(damaged_status);
+    co_return find_snapshot(*context.catalog, snapshot_id) != nullptr ? Status{} : status;
+  }
   CO_RETURN_IF_ERROR(status);
   // No checkpoint frees a reader's overlay.
   context.frozen = std::exchange(context.committed, {});
@@ -255,23 +163,59 @@ Future<Status> load_snapshot_map(VolumeContext& context) {
   co_return Status{};
 }
 
+Future<Result<bool>> check_map_is_lost(EventLoop& loop, StripeStore& store,
+                                       RootRegister& root_register, VolumeOptions options,
+                                       proto::Root root) {
+  CO_RETURN_IF_ERROR(validate_root(root));
+  VolumeContext context(loop, store, root_register, std::move(options), std::move(root));
+  const Status status = co_await load_all_entries(context);
+  if (!is_loss(status)) {
+    CO_RETURN_IF_ERROR(status);
+    co_return false;
+  }
+  co_return co_await check_root_is_current(context);
+}
+
 Future<> load_map(VolumeContext& context) {
-  Backoff backoff(milliseconds(100), milliseconds(5000));
+  Backoff backoff(milliseconds(100), kMaxRetryInterval);
   for (const auto load_part : kLoadSteps) {
     while (context.failure.is_ok()) {
-      context.load_status = co_await load_part(context);
+      const Status status = co_await load_part(context);
+      if (!status.is_ok()) {
+        COUNT_PROBE("stripe_volume.failed_load");
+        spdlog::warn("volume_id={}: cannot load the map: {}", context.options.volume_id, status);
+        if (status.get_code() == ErrorCode::kUnsupported) {
+          context.record_failure(status);
+        }
+        co_await detect_fence(context);
+      }
+      context.load_status = status;
       context.changed.notify_all();
-      if (context.load_status.is_ok()) {
+      if (status.is_ok()) {
         break;
       }
-      COUNT_PROBE("stripe_volume.failed_load");
-      spdlog::warn("volume_id={}: cannot load the map: {}", context.options.volume_id,
-                   context.load_status);
-      if (context.load_status.get_code() == ErrorCode::kUnsupported) {
-        context.record_failure(context.load_status);
-      }
-      co_await detect_fence(context);
       co_await context.loop.sleep_for(backoff.take_delay());
+    }
+  }
+}
+
+Future<> watch_lost_index_pages(VolumeContext& context) {
+  while (context.failure.is_ok() && !context.tree->lost_index_pages.empty()) {
+    co_await context.loop.sleep_for(kMaxRetryInterval);
+    std::vector<RunRequest> requests;
+    for (const PageReference& page : context.tree->index_pages) {
+      if (std::ranges::count(context.tree->lost_index_pages, page.location) > 0) {
+        requests.push_back(context.stripes.create_request(page.location, page.checksum));
+      }
+    }
+    const std::vector<Result<Buffer>> pages =
+        co_await read_runs(context.store, std::move(requests), Traffic::kBackground);
+    if (std::ranges::any_of(pages, [](const Result<Buffer>& page) {
+          return page.is_ok() && decode_index_page(page->get_bytes()).is_ok();
+        })) {
+      context.record_failure(make_error(ErrorCode::kFenced,
+                                        "volume_id={}: a lost index page has returned",
+                                        context.options.volume_id));
     }
   }
 }

@@ -10,6 +10,7 @@
 #include "backend/volume/committer.h"
 #include "backend/volume/maintenance/maintenance_scheduler.h"
 #include "backend/volume/maintenance/stripe_deleter.h"
+#include "backend/volume/map/map_loading_steps.h"
 #include "base/block_ranges.h"
 #include "base/probe.h"
 
@@ -64,6 +65,15 @@ class OpenStripeVolume final : public StripeVolume {
     return fail_if_abandoned(stage_in_order(std::move(extents)));
   }
 
+  Future<> discard_staged_extents() override {
+    const Semaphore::Permit permit = co_await staging_mutex_.acquire();
+    context_.staged = {};
+    context_.update_memory_usage();
+    if (batch_) {
+      discarded_batches_.add_task(delete_uncommitted_stripes(context_, std::move(batch_)));
+    }
+  }
+
   Future<Result<CommitState>> commit_extents(Sequence destaged_sequence,
                                              Sequence acknowledged_sequence,
                                              proto::RootChanges changes) override {
@@ -95,8 +105,14 @@ class OpenStripeVolume final : public StripeVolume {
 
   Status get_failure() const override { return context_.failure; }
 
+  Status get_map_status() const override {
+    return !context_.tree && is_loss(context_.load_status) ? context_.load_status : Status();
+  }
+
   Future<CommitState> wait_for_commit(RootVersion version) override {
-    while (get_root_version(context_.root) <= version && context_.failure.is_ok()) {
+    const ErrorCode map_code = get_map_status().get_code();
+    while (get_root_version(context_.root) <= version && context_.failure.is_ok() &&
+           get_map_status().get_code() == map_code) {
       co_await context_.changed.wait();
     }
     co_return get_commit_state();
@@ -251,7 +267,11 @@ class OpenStripeVolume final : public StripeVolume {
     const Semaphore::Permit permit = co_await staging_mutex_.acquire();
     CO_RETURN_IF_ERROR(validate_extents(extents));
     for (std::size_t index = 0; index < extents.size() && context_.failure.is_ok(); ++index) {
-      if (extents[index].is_zero()) {
+      if (const BlockRange range = extents[index].range; extents[index].is_lost) {
+        context_.staged.assign_entry({narrow_to_32_bits(range.first),
+                                      narrow_to_32_bits(range.count), Location::kLost, 0,
+                                      staging_generation_});
+      } else if (extents[index].is_zero()) {
         stage_zeroes(extents[index].range);
       } else {
         co_await stage_blocks(std::move(extents[index]));
@@ -364,6 +384,7 @@ class OpenStripeVolume final : public StripeVolume {
   MaintenanceScheduler scheduler_{context_};
   Future<> deletions_ = delete_retired_stripes(context_);
   Future<> anchored_checkpoints_ = publish_anchored_checkpoints(context_);
+  TaskSet discarded_batches_;
   TaskSet independent_commits_;
 };
 

@@ -78,6 +78,8 @@ class StripeVolume {
   // staged nothing. The store verifies the XXH3 checksums, and a wrong one ends all commits. Zeroes
   // are stored where they hide a lower layer of the root, and elsewhere become unwritten.
   virtual Future<Status> stage_extents(Sequence sequence, std::vector<Extent> extents) = 0;
+  // Drops the extents that no commit_extents() has taken, and deletes their stripes.
+  virtual Future<> discard_staged_extents() = 0;
   // Atomically publishes all staged extents as the volume's state at `destaged_sequence` (B3).
   // One call is outstanding at a time. Extents that are staged after the call belong to the next.
   //
@@ -110,8 +112,10 @@ class StripeVolume {
   virtual CommitState get_commit_state() const = 0;
   // Returns the error that has ended all commits, such as kFenced, or success.
   virtual Status get_failure() const = 0;
-  // Completes when a commit above `version` has, including one of collection or a checkpoint, or
-  // when get_failure() is an error.
+  // An error while the map is not loaded because a checkpoint, commit record or summary is lost.
+  virtual Status get_map_status() const = 0;
+  // Completes when a commit above `version` has, including one of collection or a checkpoint, when
+  // get_failure() is an error, or when the code of get_map_status() changes.
   virtual Future<CommitState> wait_for_commit(RootVersion version) = 0;
   // States that `version` is stored outside the storage nodes, which allows deletions (B7).
   virtual void record_anchor(RootVersion version) = 0;

@@ -96,6 +96,7 @@ struct VolumeContext {
   std::shared_ptr<const MapTree> tree;  // Null until the map is loaded.
   Status load_status;                   // Of the last attempt.
   StripeTable stripes;
+  bool has_inexact_bitmaps = false;  // As in the root of the next checkpoint.
   absl::flat_hash_map<Ordinal, const StripeBuffer*> unwritten_stripes;
 
   std::uint64_t next_counter = 0;

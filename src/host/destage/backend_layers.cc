@@ -33,7 +33,7 @@ std::unique_ptr<BackendVolume> BackendLayers::wrap_backend(ShardContext& context
   cache->set_backend(std::move(backend));
   cache_ = cache.get();
   backend = std::move(cache);
-  if (record.has_parent()) {
+  if (record.has_parent() && !is_parent_dropped_) {
     auto clone = std::make_unique<CloneVolume>(
         std::move(backend),
         context.image_cache.create_view(record.parent(), VolumeId{record.id()}, statistics, object),
@@ -45,6 +45,7 @@ std::unique_ptr<BackendVolume> BackendLayers::wrap_backend(ShardContext& context
 }
 
 void BackendLayers::drop_parent() {
+  is_parent_dropped_ = true;
   if (CloneVolume* clone = std::exchange(clone_, nullptr)) {
     // Their answers may report blocks as unwritten that flattening has stored since.
     cache_->invalidate_all_fetches();

@@ -37,7 +37,9 @@ class BackendLayers {
                           const CommitQueue& commit_queue);
 
  private:
-  CloneVolume* clone_ = nullptr;  // Null without a parent.
+  CloneVolume* clone_ = nullptr;
+  bool is_parent_dropped_ =
+      false;  // The record may list it for longer than the root.  // Null without a parent.
   CacheView* cache_ = nullptr;
 };
 

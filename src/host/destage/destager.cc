@@ -8,7 +8,6 @@
 
 #include "base/paid_io.h"
 #include "base/probe.h"
-#include "host/destage/span_reader.h"
 
 namespace twinblk {
 namespace {
@@ -26,6 +25,8 @@ constexpr std::uint64_t kMinRoundIoCount = 16;
 constexpr std::uint64_t kRecordsPerSlice = 16;
 constexpr std::uint64_t kPrefetchDistance = 4;
 constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
+// After this, a span gives up its stripes, which take space and delay the root's new snapshots.
+constexpr Duration kRoundRetryTimeout = std::chrono::seconds(2);
 constexpr Duration kStalledWriteDuration = std::chrono::seconds(10);
 // The free space never shrinks a budget below this, until it stops all writes.
 constexpr std::uint64_t kMinSpaceBudgetBytes = kMiB;
@@ -134,6 +135,7 @@ Future<> Destager::destage_continuously() {
   Sequence due_sequence = index_.get_committed_sequence();
   TimePoint dirty_time = loop_.get_time();  // No record above due_sequence is older.
   Sequence end{};                           // Of the latest span.
+  LossPolicy loss_policy = LossPolicy::kNone;
   while (!scope_.is_ended) {
     const Sequence destaged = index_.get_destaged_sequence();
     const TimePoint due_time = dirty_time + scope_.context.options.destage_delay;
@@ -151,16 +153,25 @@ Future<> Destager::destage_continuously() {
       due_sequence = index_.get_committed_sequence();
       dirty_time = loop_.get_time();
     }
-    // A repeated span never shrinks, since its blocks may be written already. Only one that
-    // includes the overwrite gets past a record that is corrupt on every copy.
-    end = status_.get_code() == ErrorCode::kCorruption ? index_.get_committed_sequence()
-                                                       : std::max(end, find_span_end());
+    // A repeated span never shrinks, since the read cache may have its blocks already. One that
+    // includes the overwrite of a damaged record does not need that record.
+    end = is_log_damage(status_) ? index_.get_committed_sequence() : std::max(end, find_span_end());
     // B9. No snapshot is taken below the committed sequence, so this shrinks no repeated span.
     end = std::min(end, scope_.pending_snapshots.find_next_cut(destaged).value_or(end));
-    status_ = co_await commit_span(end);
-    if (!status_.is_ok()) {
+    DirtyExtent unreadable_extent;
+    {
+      SpanReader span(scope_, contents_, std::exchange(loss_policy, LossPolicy::kNone));
+      status_ = co_await commit_span(span, end);
+      unreadable_extent = span.get_unreadable_extent();
+    }
+    // Every error but that of a read has ended the session.
+    if (!status_.is_ok() && !scope_.is_ended) {
       COUNT_PROBE("host.destage_round_failed");
-      co_await loop_.sleep_for(kRetryInterval);
+      const Status status = co_await volume_.discard_writes();
+      if (!status.is_ok()) {
+        handle_failure(status);
+      }
+      loss_policy = co_await damage_.wait_for_extent(unreadable_extent, status_);
     }
   }
 }
@@ -222,9 +233,23 @@ Future<Result<RootState>> Destager::commit_with_snapshots(Sequence end) {
   co_return root;
 }
 
-Future<Status> Destager::commit_span(Sequence end) {
+Future<Result<std::vector<Extent>>> Destager::read_round(SpanReader& span) {
+  std::optional<TimePoint> deadline;
+  while (true) {
+    Result<std::vector<Extent>> extents = co_await span.read_round(get_max_round_io_count());
+    if (extents.get_status().get_code() != ErrorCode::kUnavailable) {
+      co_return std::move(extents);
+    }
+    deadline = deadline.value_or(loop_.get_time() + kRoundRetryTimeout);
+    if (loop_.get_time() >= *deadline) {
+      co_return std::move(extents);
+    }
+    co_await loop_.sleep_for(kRetryInterval);
+  }
+}
+
+Future<Status> Destager::commit_span(SpanReader& span, Sequence end) {
   const Sequence start = index_.get_destaged_sequence();
-  SpanReader span(scope_, contents_);
   co_await span.index_records(start, end);
   volume_.begin_commit(end);
   const std::size_t extent_count = span.get_extent_count();
@@ -235,7 +260,7 @@ Future<Status> Destager::commit_span(Sequence end) {
   for (bool is_last = false; !is_last;) {
     const std::size_t written_count = span.get_taken_count();
     is_last = written_count == extent_count;
-    Future<Result<std::vector<Extent>>> read = span.read_round(get_max_round_io_count());
+    Future<Result<std::vector<Extent>>> read = read_round(span);
     const Status status = co_await write;
     CO_RETURN_IF_ERROR(status);
     progress_.staged_fraction =
@@ -286,6 +311,7 @@ Future<Status> Destager::write_extents(std::vector<Extent> extents) {
   }
   write_start_time_ = loop_.get_time();
   const absl::Cleanup end_write = [this] { write_start_time_.reset(); };
+  damage_.record_writes(extents);
   const std::uint64_t io_count = std::max(extents.size(), count_paid_ios(size_bytes));
   const Status status = co_await contents_.get_backend().write(std::move(extents));
   pacer_.detect_latency_bound(io_count, loop_.get_time() - *write_start_time_);

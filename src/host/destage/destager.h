@@ -8,6 +8,7 @@
 #include "backend/api/committing_volume.h"
 #include "base/synchronization.h"
 #include "host/destage/destage_pacer.h"
+#include "host/destage/log_damage_tracker.h"
 
 namespace twinblk {
 
@@ -21,7 +22,8 @@ class Destager {
     // These two are as in DestagePacer.
     std::function<DirtyUsage()> get_usage;
     std::function<double()> get_overhead_ratio;
-    std::function<void()> on_usage_change;  // The result of adjust_usage() may admit more writes.
+    std::function<void()> on_usage_change;   // The result of adjust_usage() may admit more writes.
+    std::function<bool()> is_log_available;  // As in LogDamageTracker.
   };
 
   // `volume` is the lowest layer of the backend of `contents`, and has acquired `root`.
@@ -40,6 +42,7 @@ class Destager {
   const DestagePacer& get_pacer() const { return pacer_; }
   // An error if the last commit failed, or if the present one has long waited for the backend.
   Status get_status() const;
+  Status get_loss_status() const { return damage_.get_loss_status(); }
   bool is_backend_full() const { return root_.host_share_bytes == 0; }
 
  private:
@@ -58,7 +61,8 @@ class Destager {
   bool is_commit_urgent();
   Sequence find_span_end() const;
   std::uint64_t get_max_round_io_count() const;
-  Future<Status> commit_span(Sequence end);
+  Future<Status> commit_span(SpanReader& span, Sequence end);
+  Future<Result<std::vector<Extent>>> read_round(SpanReader& span);
   Future<Status> write_extents(std::vector<Extent> extents);
   Future<Result<RootState>> commit_with_snapshots(Sequence end);
   // Ends the session, since no write may follow a failed one under the same lease.
@@ -81,6 +85,7 @@ class Destager {
   Progress progress_;
   Condition became_dirty_;
   Condition became_urgent_;
+  LogDamageTracker damage_{scope_, index_, callbacks_.is_log_available};
   DestagePacer pacer_;
   Future<> root_updates_;
   Future<> task_;

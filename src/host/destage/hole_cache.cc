@@ -105,7 +105,7 @@ Future<Status> HoleCache::write(std::vector<Extent> extents) {
   std::vector<BlockRange> data_ranges;
   data_ranges.reserve(extents.size());
   for (const Extent& extent : extents) {
-    if (!extent.is_zero()) {
+    if (!extent.is_zero() || extent.is_lost) {
       data_ranges.push_back(extent.range);
     }
   }

@@ -61,13 +61,51 @@ Future<Result<std::vector<Extent>>> SpanReader::read_round(std::uint64_t max_io_
     block_count += count;
     io_count += count_paid_ios(count * kBlockSize);
   }
-  std::vector<Extent> round(taken_count_ - first_index);
+  const std::span extents = std::span(extents_).subspan(first_index, taken_count_ - first_index);
+  Result<std::vector<Extent>> round = co_await read_extents(extents);
+  if (is_log_damage(round.get_status()) && loss_policy_ != LossPolicy::kNone) {
+    round = co_await read_damaged_extents(extents);
+  }
+  if (!round.is_ok()) {
+    taken_count_ = first_index;
+  }
+  co_return std::move(round);
+}
+
+// The copies may be damaged in different blocks of one record.
+Future<Result<std::vector<Extent>>> SpanReader::read_damaged_extents(
+    std::span<const DirtyExtent> extents) {
+  std::vector<Extent> round;
+  for (const DirtyExtent& extent : extents) {
+    Result<std::vector<Extent>> whole = co_await read_extents(std::span(&extent, 1));
+    if (!is_log_damage(whole.get_status())) {
+      CO_RETURN_IF_ERROR(whole);
+      round.push_back(std::move(whole->front()));
+      continue;
+    }
+    for (std::uint64_t block = extent.range.first; block < extent.range.get_end(); ++block) {
+      const DirtyExtent part{{block, 1}, extent.sequence};
+      Result<Extent> data = co_await read_backlog_extent(part);
+      const ErrorCode code = data.get_status().get_code();
+      if (code == ErrorCode::kCorruption ||
+          (code == ErrorCode::kIoError && loss_policy_ == LossPolicy::kUnreadableBlocks)) {
+        data = Extent{.range = part.range, .is_lost = true};
+      }
+      CO_RETURN_IF_ERROR(data);
+      round.push_back(*std::move(data));
+    }
+  }
+  co_return std::move(round);
+}
+
+Future<Result<std::vector<Extent>>> SpanReader::read_extents(std::span<const DirtyExtent> extents) {
+  std::vector<Extent> round(extents.size());
   std::vector<LogSource> log_sources;
   for (std::size_t index = 0; index < round.size(); ++index) {
     if (index % kExtentsPerSlice == 0) {
       co_await scope_.context.loop.yield_to_requests();
     }
-    const DirtyExtent& extent = extents_[first_index + index];
+    const DirtyExtent& extent = extents[index];
     if (contents_.is_in_memory(extent.sequence)) {
       round[index] = contents_.get_recent_extent(extent);
     } else {
@@ -111,17 +149,20 @@ Future<Status> SpanReader::read_batch(std::span<const LogSource> batch) {
   if (!is_backlog) {
     co_await read_local_records(batch);
   }
-  std::vector<std::pair<Extent*, Future<Result<Extent>>>> reads;
+  std::vector<std::pair<LogSource, Future<Result<Extent>>>> reads;
   for (const LogSource& source : batch) {
     if (source.output->data.bytes.is_empty()) {
-      reads.emplace_back(source.output, is_backlog ? read_backlog_extent(source.extent)
-                                                   : contents_.read_dirty_extent(source.extent));
+      reads.emplace_back(source, is_backlog ? read_backlog_extent(source.extent)
+                                            : contents_.read_dirty_extent(source.extent));
     }
   }
-  for (auto& [output, read] : reads) {
+  for (auto& [source, read] : reads) {
     Result<Extent> extent = co_await read;
-    CO_RETURN_IF_ERROR(extent);
-    *output = std::move(*extent);
+    if (!extent.is_ok()) {
+      unreadable_extent_ = source.extent;
+      co_return extent.get_status();
+    }
+    *source.output = std::move(*extent);
   }
   co_return Status();
 }

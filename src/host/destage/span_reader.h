@@ -10,17 +10,31 @@
 
 namespace twinblk {
 
+// Which blocks a span marks as lost, instead of failing.
+enum class LossPolicy : std::uint8_t {
+  kNone,
+  kCorruptBlocks,     // Those that fail their checksum on every copy.
+  kUnreadableBlocks,  // Also those for which a copy reports a device error.
+};
+
+// True for an error of LogReader to which every copy has contributed an answer.
+inline bool is_log_damage(const Status& status) {
+  return status.get_code() == ErrorCode::kCorruption || status.get_code() == ErrorCode::kIoError;
+}
+
 // Reads the last version of each block within a span of records, in rounds of ascending addresses.
 // The records must not be trimmed meanwhile. It outlives its Futures.
 class SpanReader {
  public:
   static constexpr std::uint64_t kMaxRoundBlockCount = 1024;
 
-  SpanReader(LeaseScope& scope, VolumeContents& contents) : scope_(scope), contents_(contents) {}
+  SpanReader(LeaseScope& scope, VolumeContents& contents, LossPolicy loss_policy)
+      : scope_(scope), contents_(contents), loss_policy_(loss_policy) {}
 
   // Call it once, before the others. The span has the records above `start` through `end`.
   Future<> index_records(Sequence start, Sequence end);
-  // Returns the next sorted, disjoint extents, of about `max_io_count` paid I/Os at most.
+  // Returns the next sorted, disjoint extents, of about `max_io_count` paid I/Os at most. After
+  // an error, the next call repeats the round.
   Future<Result<std::vector<Extent>>> read_round(std::uint64_t max_io_count);
 
   // A zeroed range counts as one block.
@@ -28,6 +42,8 @@ class SpanReader {
   std::size_t get_extent_count() const { return extents_.size(); }
   // The number of extents in the rounds that have begun.
   std::size_t get_taken_count() const { return taken_count_; }
+  // The cause of the last failed round.
+  const DirtyExtent& get_unreadable_extent() const { return unreadable_extent_; }
 
  private:
   // An extent whose data is not in memory.
@@ -37,6 +53,8 @@ class SpanReader {
   };
 
   std::uint64_t count_data_blocks(const DirtyExtent& extent) const;
+  Future<Result<std::vector<Extent>>> read_extents(std::span<const DirtyExtent> extents);
+  Future<Result<std::vector<Extent>>> read_damaged_extents(std::span<const DirtyExtent> extents);
   Future<Status> read_log_sources(std::vector<LogSource> sources);
   Future<Status> read_batch(std::span<const LogSource> batch);
   Future<Result<Extent>> read_backlog_extent(DirtyExtent extent);
@@ -44,6 +62,8 @@ class SpanReader {
 
   LeaseScope& scope_;
   VolumeContents& contents_;
+  LossPolicy loss_policy_;
+  DirtyExtent unreadable_extent_;
   std::vector<DirtyExtent> extents_;  // In address order.
   std::size_t taken_count_ = 0;
   std::uint64_t block_count_ = 0;

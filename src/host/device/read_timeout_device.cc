@@ -24,7 +24,21 @@ Future<Result<Buffer>> ReadTimeoutDevice::read_within_limit(std::uint64_t offset
   if (is_bypassed()) {
     co_return Status(ErrorCode::kTimeout, "the cache device is slow");
   }
-  co_return co_await device_.read(offset, size_bytes);
+  Future<Result<Buffer>> read = device_.read(offset, size_bytes);
+  if (read.is_ready()) {
+    co_return read.take_value();
+  }
+  Promise<Result<Buffer>> promise;
+  Future<Result<Buffer>> result = promise.get_future();
+  reads_.add_task(complete_read(std::move(read), std::move(permit), std::move(promise)));
+  co_return co_await result;
+}
+
+Future<> ReadTimeoutDevice::complete_read(Future<Result<Buffer>> read, Semaphore::Permit permit,
+                                          Promise<Result<Buffer>> result) {
+  const Semaphore::Permit held_permit = std::move(permit);
+  Result<Buffer> bytes = co_await read;
+  result.set_value(std::move(bytes));
 }
 
 Future<Result<Buffer>> ReadTimeoutDevice::wait_for_read(Future<Result<Buffer>> read) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/synchronization.h"
+#include "base/task_set.h"
 #include "io/device/device.h"
 #include "io/loop/event_loop.h"
 
@@ -21,17 +22,23 @@ class ReadTimeoutDevice final : public Device {
   Future<Status> sync() override { return device_.sync(); }
 
  private:
+  // A log write can wait behind this much, and a long wait makes its copy seem hung.
+  static constexpr std::uint64_t kMaxInFlightBytes = 4 * kMiB;
+
   bool is_bypassed() const {
     return bypass_end_time_ != TimePoint() && loop_.get_time() < bypass_end_time_;
   }
   Future<Result<Buffer>> read_within_limit(std::uint64_t offset, std::uint64_t size_bytes);
   Future<Result<Buffer>> wait_for_read(Future<Result<Buffer>> read);
+  Future<> complete_read(Future<Result<Buffer>> read, Semaphore::Permit permit,
+                         Promise<Result<Buffer>> result);
 
   EventLoop& loop_;
   Device& device_;
-  // A log write can wait behind this much, and a long wait makes its copy seem hung.
-  Semaphore in_flight_bytes_{4 * kMiB};
+  // A read counts until the device completes it, since its buffer stays allocated until then.
+  Semaphore in_flight_bytes_{kMaxInFlightBytes};
   TimePoint bypass_end_time_ = TimePoint::min();
+  TaskSet reads_;
 };
 
 }  // namespace twinblk

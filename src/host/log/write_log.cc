@@ -126,12 +126,18 @@ class SegmentedWriteLog final : public WriteLog {
   }
 
   void raise_commit_mark(const RecordKey& mark) override {
-    if (state_->index.raise_commit_mark(mark) && state_->device_status.is_ok()) {
-      // If it finds no space, the next checkpoint has it.
-      LogEntry entry{.key = mark};
-      entry.slot.type = EntryType::kCommitMark;
-      small_stream_.enqueue_entry(entry, {}, [](const LogEntry&, const Status&) {});
+    if (!state_->index.raise_commit_mark(mark) || !state_->device_status.is_ok()) {
+      return;
     }
+    // If it finds no room in the queue or on the device, the next checkpoint has it.
+    if (queued_mark_token_.use_count() > kMaxQueuedMarkCount) {
+      state_->request_checkpoint();
+      return;
+    }
+    LogEntry entry{.key = mark};
+    entry.slot.type = EntryType::kCommitMark;
+    small_stream_.enqueue_entry(entry, {},
+                                [token = queued_mark_token_](const LogEntry&, const Status&) {});
   }
 
   std::optional<RecordKey> find_commit_mark(VolumeId volume_id) const override {
@@ -440,6 +446,9 @@ class SegmentedWriteLog final : public WriteLog {
   std::multimap<std::pair<VolumeId, Sequence>, PendingTrim> pending_trims_;
   std::uint64_t required_mark_ = 0;
   Condition checkpoint_ended_;
+  static constexpr long kMaxQueuedMarkCount = 4096;
+  // Each commit mark holds a reference until it is written or dropped.
+  std::shared_ptr<int> queued_mark_token_ = std::make_shared<int>();
   CommitStream small_stream_;
   CommitStream bulk_stream_;
   std::optional<Relocator> relocator_;

@@ -49,7 +49,13 @@ Future<> WitnessSender::send_commit(Sequence sequence) {
   request.body.set_sequence(to_integer(sequence));
   const auto response = co_await client_.call<proto::EmptyResponse>(host_, request, kSendOptions);
   if (response.is_ok()) {
+    failure_count_ = 0;
     co_return;
+  }
+  if (const TimePoint now = client_.get_loop().get_time();
+      now >= failure_time_ + kFailureInterval) {
+    failure_time_ = now;
+    failure_count_ = std::min(failure_count_ + 1, kMaxFailureCount);
   }
   co_await client_.get_loop().sleep_for(kResendDelay);
   if (sent_sequence_ == sequence) {

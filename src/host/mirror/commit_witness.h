@@ -23,8 +23,13 @@ class WitnessSender {
     committed_sequence_ = sequence;
     changed_.notify_all();
   }
+  // True if the witness has failed every call of a long period.
+  bool has_failed() const { return failure_count_ >= kMaxFailureCount; }
 
  private:
+  static constexpr int kMaxFailureCount = 10;
+  static constexpr Duration kFailureInterval = std::chrono::seconds(1);
+
   Future<> send_commits();
   Future<> send_commit(Sequence sequence);
 
@@ -33,6 +38,8 @@ class WitnessSender {
   std::string host_;
   Sequence committed_sequence_{};
   Sequence sent_sequence_{};
+  int failure_count_ = 0;  // Since the last success, and at most one for each kFailureInterval.
+  TimePoint failure_time_ = TimePoint::min();
   Condition changed_;
   TaskSet tasks_;
 };

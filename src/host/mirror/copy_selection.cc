@@ -81,10 +81,8 @@ std::vector<std::string> choose_hosts(const CopyClient& client, const CopySelect
 std::string choose_witness(const CopyClient& client, const std::vector<proto::Copy>& copies,
                            const CopyReports& reports) {
   const HostDirectory& directory = client.get_directory();
-  std::vector<std::string> hosts = directory.get_partners();
-  std::erase_if(hosts, [&](const std::string& host) {
-    return std::ranges::count(copies, host, &proto::Copy::host) > 0;
-  });
+  const std::vector<std::string> hosts =
+      list_witness_candidates(directory, copies[0].host(), copies[1].host());
   const auto best = std::ranges::max_element(hosts, {}, [&](const std::string& host) {
     const auto report = reports.find(host);
     return std::pair(report != reports.end() && !report->second.body.is_device_failed(),
@@ -98,6 +96,20 @@ std::string choose_witness(const CopyClient& client, const std::vector<proto::Co
 
 bool is_draining_mirror(const CopyClient& client, const std::string& host) {
   return host != client.get_local_host() && client.get_directory().is_draining(host);
+}
+
+std::vector<std::string> list_witness_candidates(const HostDirectory& directory,
+                                                 const std::string& first_host,
+                                                 const std::string& second_host) {
+  std::vector<std::string> hosts;
+  for (const auto* candidates : {&directory.get_partners(), &directory.get_rack_partners()}) {
+    if (hosts.empty()) {
+      std::ranges::copy_if(*candidates, std::back_inserter(hosts), [&](const std::string& host) {
+        return host != first_host && host != second_host && !directory.is_draining(host);
+      });
+    }
+  }
+  return hosts;
 }
 
 std::vector<proto::Copy> choose_copies(const CopyClient& client, const CopySelection& selection,
@@ -142,6 +154,22 @@ Future<std::vector<proto::Copy>> select_copies(const CopyClient& client, CopySel
       co_await client.probe_hosts(std::move(hosts), is_sufficient, kProbeGracePeriod);
   if (!selection.avoided_hosts.empty() && !is_sufficient(reports)) {
     reports.merge(co_await avoided_reports);
+  }
+  // A host of this rack stands in for the local device.
+  const auto local = reports.find(client.get_local_host());
+  if (const std::vector<std::string> chosen = choose_hosts(client, selection, reports);
+      chosen.size() == 1 && chosen.front() != client.get_local_host() &&
+      (local == reports.end() || local->second.body.is_device_failed())) {
+    const std::vector<std::string>& rack_partners = client.get_directory().get_rack_partners();
+    std::set<std::string> rack_hosts(rack_partners.begin(), rack_partners.end());
+    std::erase_if(rack_hosts,
+                  [&](const auto& host) { return selection.excluded_hosts.contains(host); });
+    CopyClient::Predicate has_working_host = [](const CopyReports& rack_reports) {
+      return std::ranges::any_of(
+          rack_reports, [](const auto& entry) { return !entry.second.body.is_device_failed(); });
+    };
+    reports.merge(
+        co_await client.probe_hosts(std::move(rack_hosts), has_working_host, kProbeGracePeriod));
   }
   co_return choose_copies(client, selection, reports);
 }

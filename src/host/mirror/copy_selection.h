@@ -24,9 +24,14 @@ struct CopySelection {
 // True if `host` is draining and not the lease holder, whose own copy stays as long as its lease.
 bool is_draining_mirror(const CopyClient& client, const std::string& host);
 
+// The hosts that could be the witness of a fragment with these copies.
+std::vector<std::string> list_witness_candidates(const HostDirectory& directory,
+                                                 const std::string& first_host,
+                                                 const std::string& second_host);
+
 // Returns two copies in different racks: the retained ones, then this host, then its partners with
-// free space and the least load (of a random sample, if there are many). Returns an empty list if
-// not enough hosts answer.
+// free space and the least load (of a random sample, if there are many). If that gives no two
+// racks, it tries the hosts of its own rack too. Returns an empty list if not enough hosts answer.
 Future<std::vector<proto::Copy>> select_copies(const CopyClient& client, CopySelection selection);
 // The same choice among the hosts of earlier reports.
 std::vector<proto::Copy> choose_copies(const CopyClient& client, const CopySelection& selection,

@@ -40,14 +40,19 @@ Sequence infer_committed_sequence(const WriteLog& log, RecordKey last, Sequence 
   return std::max(last.sequence, known_committed);
 }
 
+void add_commit_mark(const RecordKey& mark, proto::CopyReport& report) {
+  auto& fragments = *report.mutable_fragments();
+  const auto listed = std::ranges::find(fragments, to_integer(mark.epoch),
+                                        &proto::CopyReport::FragmentContents::epoch);
+  auto& fragment = listed != fragments.end() ? *listed : *fragments.Add();
+  fragment.set_epoch(to_integer(mark.epoch));
+  fragment.set_committed_sequence(
+      std::max(fragment.committed_sequence(), to_integer(mark.sequence)));
+}
+
 void describe_commit_mark(const WriteLog& log, VolumeId volume_id, proto::CopyReport& report) {
   if (const std::optional<RecordKey> mark = log.find_commit_mark(volume_id)) {
-    auto& fragments = *report.mutable_fragments();
-    const auto listed = std::ranges::find(fragments, to_integer(mark->epoch),
-                                          &proto::CopyReport::FragmentContents::epoch);
-    auto& fragment = listed != fragments.end() ? *listed : *fragments.Add();
-    fragment.set_epoch(to_integer(mark->epoch));
-    fragment.set_committed_sequence(to_integer(mark->sequence));
+    add_commit_mark(*mark, report);
   }
 }
 
@@ -68,9 +73,11 @@ void CopyService::register_methods(RpcServer& server) {
   receiver_.register_methods(server);
   server.register_method<proto::RepairRecordRequest, proto::EmptyResponse>(roles, handler);
   server.register_method<proto::RenewLeaseRequest, proto::RenewLeaseResponse>(roles, handler);
-  server.register_method<proto::InspectCopyRequest, proto::CopyReport>(roles, handler);
-  server.register_method<proto::ListRecordsRequest, proto::ListRecordsResponse>(roles, handler);
-  server.register_method<proto::ReadRecordRequest, proto::ReadRecordResponse>(roles, handler);
+  // A manager reads the log for a salvage.
+  const std::vector<std::string> readers{"host", "manager"};
+  server.register_method<proto::InspectCopyRequest, proto::CopyReport>(readers, handler);
+  server.register_method<proto::ListRecordsRequest, proto::ListRecordsResponse>(readers, handler);
+  server.register_method<proto::ReadRecordRequest, proto::ReadRecordResponse>(readers, handler);
   server.register_method<proto::TrimLogRequest, proto::EmptyResponse>(roles, handler);
   server.register_method<proto::WitnessCommitRequest, proto::EmptyResponse>(roles, handler);
 }
@@ -350,6 +357,9 @@ CopyService::Reply<proto::CopyReport> CopyService::handle_request(
   if (log_.is_ok()) {
     describe_contents(volume_id, report);
   }
+  if (const std::optional<RecordKey>& end = volumes_[volume_id].committed_end) {
+    add_commit_mark(*end, report);
+  }
   co_return response;
 }
 
@@ -412,7 +422,10 @@ CopyService::Reply<proto::ListRecordsResponse> CopyService::handle_request(
 
 CopyService::Reply<proto::ReadRecordResponse> CopyService::handle_request(
     Message<proto::ReadRecordRequest> request) {
-  CO_RETURN_IF_ERROR(log_);
+  // kCorruption would state that the record is damaged.
+  if (!log_.is_ok()) {
+    co_return Status(ErrorCode::kIoError, std::string(log_.get_status().get_message()));
+  }
   const RecordHeader part{{request.body.first_block(), request.body.block_count()}};
   CO_RETURN_IF_ERROR(validate_record_header(part));
   Semaphore::Permit permit;
@@ -456,7 +469,7 @@ CopyService::Reply<proto::EmptyResponse> CopyService::handle_request(
 CopyService::Reply<proto::EmptyResponse> CopyService::handle_request(
     Message<proto::WitnessCommitRequest> request) {
   const RecordKey mark = get_record_key(request.body);
-  CO_RETURN_IF_ERROR(get_device_status());
+  CO_RETURN_IF_ERROR(get_health_status());
   if (mark.volume_id == VolumeId{0}) {
     co_return make_error(ErrorCode::kInvalidArgument, "a commit mark cannot have volume_id=0");
   }

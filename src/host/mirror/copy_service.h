@@ -98,6 +98,9 @@ class CopyService {
   // True if `host` has recently announced a planned stop in a renewal for this volume.
   bool is_restart_expected(VolumeId volume_id, const std::string& host) const;
 
+  // I9. States the last commit of a fragment that this host has written without having a copy.
+  void record_committed_end(const RecordKey& end) { volumes_[end.volume_id].committed_end = end; }
+
   // When a holder of a lease that is not fenced here last renewed it or inspected the copy.
   TimePoint get_last_contact_time(VolumeId volume_id) const;
   Status get_device_status() const;
@@ -116,6 +119,7 @@ class CopyService {
     TimePoint last_contact_time;
     std::string stopping_host;
     TimePoint restart_deadline;
+    std::optional<RecordKey> committed_end;
   };
 
   bool has_stalled_reads() const;

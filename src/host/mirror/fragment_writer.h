@@ -68,6 +68,7 @@ class FragmentWriter {
   // The copies that are failing, silent or slow now. A copy stops being suspect if it recovers.
   std::set<std::string> find_suspect_hosts() const;
   bool has_suspect_copy() const;
+  bool has_failed_witness() const { return witness_.has_failed(); }
   // True if no copy has answered with an error.
   bool is_only_delayed() const;
   // Names the suspects and the causes; empty if there are none.

@@ -17,8 +17,11 @@ class HostDirectory {
   // Keeps the record with the higher revision.
   void update_host(const proto::NodeRecord& record);
   void set_partners(std::vector<std::string> partners) { partners_ = std::move(partners); }
+  void set_rack_partners(std::vector<std::string> hosts) { rack_partners_ = std::move(hosts); }
 
   const std::vector<std::string>& get_partners() const { return partners_; }
+  // In this host's rack. They take a copy or the witness's role only if no partner can.
+  const std::vector<std::string>& get_rack_partners() const { return rack_partners_; }
   const proto::NodeRecord* find_host(const std::string& name) const;
   // The shard of host `name` that the key selects, if it has registered.
   std::optional<Endpoint> find_endpoint(const std::string& name, std::uint32_t shard_key) const;
@@ -29,6 +32,7 @@ class HostDirectory {
  private:
   std::map<std::string, proto::NodeRecord> hosts_;
   std::vector<std::string> partners_;
+  std::vector<std::string> rack_partners_;
 };
 
 }  // namespace twinblk

@@ -137,6 +137,9 @@ Future<Result<Message<Response>>> LogReader::call_any_copy(Sequence sequence,
     const Status& error = response.get_status();
     if (error.get_code() != ErrorCode::kCorruption && error.get_code() != ErrorCode::kIoError) {
       code = ErrorCode::kUnavailable;
+    } else if (error.get_code() == ErrorCode::kIoError && code == ErrorCode::kCorruption &&
+               kind == CopyCallKind::kBackground) {
+      code = ErrorCode::kIoError;
     }
     causes += fmt::format("; {}: {}", index == 0 ? hosts.front() : hosts.back(), error);
   }
@@ -157,22 +160,7 @@ Future<Result<std::vector<RecordHeader>>> LogReader::list_records(SequenceRange 
   const auto response = co_await call_any_copy<proto::ListRecordsResponse>(
       sequences.first, std::move(request), CopyCallKind::kListing, /*paid_io_count=*/1);
   CO_RETURN_IF_ERROR(response);
-  const proto::ListRecordsResponse& body = response->body;
-  const int count = body.first_blocks_size();
-  if (count == 0 || static_cast<std::uint64_t>(count) > record_count ||
-      body.block_counts_size() != count || body.zero_flags_size() != count ||
-      body.key_ids_size() != count) {
-    co_return make_error(ErrorCode::kInvalidArgument, "malformed list of record_count={}", count);
-  }
-  std::vector<RecordHeader> headers;
-  headers.reserve(static_cast<std::size_t>(count));
-  for (int index = 0; index < count; ++index) {
-    headers.push_back({{body.first_blocks(index), body.block_counts(index)},
-                       body.zero_flags(index),
-                       body.key_ids(index)});
-    CO_RETURN_IF_ERROR(validate_record_header(headers.back()));
-  }
-  co_return headers;
+  co_return decode_record_list(response->body, record_count);
 }
 
 Future<Result<BlockData>> LogReader::read_blocks(Sequence sequence, BlockRange range) {

@@ -29,7 +29,8 @@ class LogReader {
   Future<Result<std::vector<RecordHeader>>> list_records(SequenceRange sequences);
   // `range` is in volume blocks and inside the data record.
   Future<Result<BlockData>> read_blocks(Sequence sequence, BlockRange range);
-  // The same for a backlog, whose reads must not delay guests.
+  // The same for a backlog, whose reads must not delay guests. It fails with kIoError instead of
+  // kCorruption if a copy reports a device error, which may be transient.
   Future<Result<BlockData>> read_blocks_in_background(Sequence sequence, BlockRange range) {
     return read_blocks(sequence, range, CopyCallKind::kBackground);
   }

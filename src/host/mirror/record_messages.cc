@@ -41,6 +41,25 @@ Result<Record> decode_record(const Message<proto::RepairRecordRequest>& message)
   return Record{get_record_key(body), header, std::move(*data)};
 }
 
+Result<std::vector<RecordHeader>> decode_record_list(const proto::ListRecordsResponse& body,
+                                                     std::uint64_t max_record_count) {
+  const int count = body.first_blocks_size();
+  if (count == 0 || static_cast<std::uint64_t>(count) > max_record_count ||
+      body.block_counts_size() != count || body.zero_flags_size() != count ||
+      body.key_ids_size() != count) {
+    return make_error(ErrorCode::kInvalidArgument, "malformed list of record_count={}", count);
+  }
+  std::vector<RecordHeader> headers;
+  headers.reserve(static_cast<std::size_t>(count));
+  for (int index = 0; index < count; ++index) {
+    headers.push_back({{body.first_blocks(index), body.block_counts(index)},
+                       body.zero_flags(index),
+                       body.key_ids(index)});
+    RETURN_IF_ERROR(validate_record_header(headers.back()));
+  }
+  return headers;
+}
+
 Result<BlockData> decode_block_data(const google::protobuf::RepeatedField<std::uint32_t>& checksums,
                                     const BufferList& payload, std::uint64_t block_count,
                                     std::uint32_t key_id) {

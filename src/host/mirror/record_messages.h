@@ -24,6 +24,10 @@ RecordKey get_record_key(const Request& request) {
 // Checks the limits of a header that came from the network.
 Status validate_record_header(const RecordHeader& header);
 
+// Validates the answer to a request for up to `max_record_count` records.
+Result<std::vector<RecordHeader>> decode_record_list(const proto::ListRecordsResponse& body,
+                                                     std::uint64_t max_record_count);
+
 Message<proto::RepairRecordRequest> encode_record(const Record& record, Epoch lease_epoch);
 
 // Validates the header and verifies the checksums.

@@ -177,11 +177,13 @@ TimePoint find_lease_end(const proto::Fragment& fragment, const CopyReports& rep
   return verified_end.value_or(latest_end);
 }
 
+// Another host knows it as the owner or from the witness, whom an operator can overrule.
 Sequence find_committed_sequence(const proto::Fragment& fragment, const CopyReports& reports) {
   Sequence committed{};
-  for (const proto::Copy& copy : fragment.copies()) {
-    if (const CopyReport* report = find_report(reports, copy)) {
-      committed = std::max(committed, report->get_committed_sequence(Epoch{fragment.epoch()}));
+  for (const auto& [host, report] : reports) {
+    if (std::ranges::count(fragment.copies(), host, &proto::Copy::host) > 0 ||
+        (!fragment.is_sealed() && !fragment.is_rollback_risk_accepted())) {
+      committed = std::max(committed, report.get_committed_sequence(Epoch{fragment.epoch()}));
     }
   }
   return committed;

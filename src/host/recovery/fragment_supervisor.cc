@@ -33,18 +33,6 @@ std::ptrdiff_t count_draining_mirrors(const CopyClient& client, const Copies& co
       copies, [&](const proto::Copy& copy) { return is_draining_mirror(client, copy.host()); });
 }
 
-bool is_usable_witness(const CopyClient& client, const std::string& host) {
-  return !host.empty() && !client.get_directory().is_draining(host);
-}
-
-// True if the fragment's witness is draining or missing, and a partner could take its role.
-bool needs_other_witness(const CopyClient& client, const proto::Fragment* open) {
-  return open != nullptr && !is_usable_witness(client, get_witness_host(*open)) &&
-         std::ranges::any_of(client.get_directory().get_partners(), [&](const std::string& host) {
-           return !has_copy_on_host(*open, host) && is_usable_witness(client, host);
-         });
-}
-
 bool has_same_copies(const proto::Fragment* fragment, const std::vector<proto::Copy>& copies) {
   const auto is_same = [](const proto::Copy& first, const proto::Copy& second) {
     return first.host() == second.host() && first.incarnation() == second.incarnation();
@@ -99,6 +87,23 @@ bool FragmentSupervisor::has_draining_mirror() const {
   return open != nullptr && count_draining_mirrors(scope_.copies, open->copies()) > 0;
 }
 
+// A draining witness is given up even without a successor, since its host will be switched off.
+bool FragmentSupervisor::needs_other_witness() const {
+  const proto::Fragment* open = find_open_fragment(scope_.metadata.get_record());
+  if (open == nullptr) {
+    return false;
+  }
+  const HostDirectory& directory = scope_.copies.get_directory();
+  const std::string witness = get_witness_host(*open);
+  if (!witness.empty() && !(writer_ && writer_->has_failed_witness())) {
+    return directory.is_draining(witness);
+  }
+  return directory.is_draining(witness) ||
+         std::ranges::any_of(
+             list_witness_candidates(directory, open->copies(0).host(), open->copies(1).host()),
+             [&](const std::string& host) { return host != witness; });
+}
+
 bool FragmentSupervisor::is_drain_target(const std::vector<proto::Copy>& copies,
                                          const CopySelection& selection) const {
   const proto::Fragment* open = find_open_fragment(scope_.metadata.get_record());
@@ -110,8 +115,8 @@ bool FragmentSupervisor::is_drain_target(const std::vector<proto::Copy>& copies,
   }
   const auto order = count_draining_mirrors(scope_.copies, copies) <=>
                      count_draining_mirrors(scope_.copies, open->copies());
-  return std::is_lt(order) || (std::is_eq(order) && needs_other_witness(scope_.copies, open) &&
-                               is_usable_witness(scope_.copies, copies.back().witness_host()));
+  return std::is_lt(order) || (std::is_eq(order) && needs_other_witness() &&
+                               copies.back().witness_host() != get_witness_host(*open));
 }
 
 // It runs beside the supervision, so that a search that finds nothing delays no failover.
@@ -132,9 +137,7 @@ Future<> FragmentSupervisor::supervise_fragments() {
   Backoff backoff(kRetryInterval, kMaxRetryInterval);
   while (true) {
     if (!needs_new_fragment() && !std::exchange(has_drain_target_, false)) {
-      if (!drain_search_.is_pending() &&
-          (has_draining_mirror() ||
-           needs_other_witness(scope_.copies, find_open_fragment(scope_.metadata.get_record())))) {
+      if (!drain_search_.is_pending() && (has_draining_mirror() || needs_other_witness())) {
         drain_search_ = search_drain_target();
       }
       co_await scope_.metadata.wait_for_change();
@@ -323,6 +326,10 @@ void FragmentSupervisor::start_writer(const proto::Fragment& fragment) {
 void FragmentSupervisor::stop_writer() {
   if (writer_) {
     scope_.metadata.set_committed_end({writer_epoch_, index_.get_committed_sequence()});
+    if (!has_local_copy_) {
+      scope_.context.transport.local_service.record_committed_end(
+          {scope_.metadata.get_id(), writer_epoch_, index_.get_committed_sequence()});
+    }
   }
   commit_queue_.remove_writer();
   writer_.reset();

@@ -44,6 +44,7 @@ class FragmentSupervisor {
   bool is_drain_target(const std::vector<proto::Copy>& copies,
                        const CopySelection& selection) const;
   bool has_draining_mirror() const;
+  bool needs_other_witness() const;
   Future<> search_drain_target();
   CopySelection make_selection();
   Future<Status> replace_fragment();

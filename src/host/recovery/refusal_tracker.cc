@@ -40,7 +40,22 @@ Duration choose_grace_period(const proto::VolumeRecord& record, const CopyReport
 
 }  // namespace
 
+void RefusalTracker::set_map_status(const Status& status) {
+  if (status.is_ok()) {
+    map_status_ = status;
+  } else if (map_status_.is_ok()) {
+    map_status_ = make_error(ErrorCode::kRefused,
+                             "volume {0} is refused because its map has lost a checkpoint or a "
+                             "commit: {1}. It recovers by itself when a drive returns with that; "
+                             "`twinblk volume salvage {0}` copies what remains",
+                             scope_.metadata.get_record().name(), status.get_message());
+  }
+}
+
 Future<> RefusalTracker::record_availability(Status availability, const CopyReports& reports) {
+  if (availability.is_ok()) {
+    availability = map_status_;
+  }
   const TimePoint now = scope_.context.loop.get_time();
   const bool was_missing = !availability_.is_ok();
   const Duration interval = now - std::exchange(last_inspection_time_, now);

@@ -14,6 +14,10 @@ class RefusalTracker {
   // Takes the outcome of one inspection of the copies, and keeps the volume's record up to date.
   Future<> record_availability(Status availability, const CopyReports& reports);
 
+  // Takes RootState::map_status. An error replaces the successful outcomes from now on.
+  void set_map_status(const Status& status);
+  const Status& get_map_status() const { return map_status_; }
+
   // The last outcome, which may still be within the grace period.
   const Status& get_availability() const { return availability_; }
   // The error for guests and operators, or success.
@@ -25,6 +29,7 @@ class RefusalTracker {
   LeaseScope& scope_;
   Status availability_;
   Status refusal_;
+  Status map_status_;
   TimePoint last_inspection_time_;
   Duration missing_duration_{};
 };

@@ -37,7 +37,8 @@ Future<Status> SnapshotExporter::sync_exports() {
   CO_RETURN_IF_ERROR(response);
   std::erase_if(exports_, [&](const auto& entry) {
     return std::ranges::count(response->exports(), entry.first, &proto::SnapshotExportRecord::id) ==
-           0;
+               0 &&
+           std::ranges::count(response->unreadable_names(), entry.second.name) == 0;
   });
   Status result;
   for (const proto::SnapshotExportRecord& record : response->exports()) {
@@ -50,7 +51,7 @@ Future<Status> SnapshotExporter::sync_exports() {
       result = std::move(status);
     }
   }
-  is_synchronized_ = result.is_ok();
+  is_synchronized_ = result.is_ok() && response->unreadable_names().empty();
   co_return result;
 }
 
@@ -59,8 +60,8 @@ Status SnapshotExporter::start_export(const proto::SnapshotExportRecord& record)
   auto volume = std::make_unique<SnapshotVolume>(context_, record);
   auto guest_export = context_.export_factory.create_export(name, *volume);
   RETURN_IF_ERROR(guest_export);
-  exports_[record.id()] = {context_.export_factory.get_nbd_socket_path(name), std::move(volume),
-                           *std::move(guest_export)};
+  exports_[record.id()] = {name.volume_name, context_.export_factory.get_nbd_socket_path(name),
+                           std::move(volume), *std::move(guest_export)};
   return {};
 }
 

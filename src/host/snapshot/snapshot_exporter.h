@@ -23,6 +23,7 @@ class SnapshotExporter {
 
  private:
   struct ServedExport {
+    std::string name;
     std::string socket_path;
     std::unique_ptr<SnapshotVolume> volume;
     std::unique_ptr<Export> guest_export;

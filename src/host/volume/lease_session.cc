@@ -181,7 +181,8 @@ void LeaseSession::start_background_work(const RootState& root) {
             return commit_queue_ != nullptr ? commit_queue_->get_admission().get_overhead_ratio()
                                             : 0;
           },
-      .on_usage_change = [this] { notify_progress(); }};
+      .on_usage_change = [this] { notify_progress(); },
+      .is_log_available = [this] { return refusal_tracker_.get_availability().is_ok(); }};
   destager_ = std::make_unique<Destager>(scope_, *contents_, statistics_, std::move(callbacks),
                                          *stripe_volume_, root);
   root_session_->start_with_log(root);
@@ -191,6 +192,7 @@ void LeaseSession::start_background_work(const RootState& root) {
 Future<> LeaseSession::follow_record() {
   while (true) {
     destager_->handle_new_work();
+    refusal_tracker_.set_map_status(root_session_->get_root()->map_status);
     // A later holder may have dropped a tail that this index has.
     if (!is_over()) {
       contents_->get_hidden_blocks().apply_record(scope_.metadata.get_record());
@@ -286,6 +288,10 @@ Result<RootSession*> LeaseSession::prepare_root_change(std::uint64_t destage_ope
   }
   const bool is_destaged = destage_operation_id == 0 || poll_destage(destage_operation_id);
   const std::optional<RootState>& root = root_session_->get_root();
+  if (root) {
+    refusal_tracker_.set_map_status(root->map_status);
+    RETURN_IF_ERROR(refusal_tracker_.get_map_status());
+  }
   if (is_destaged && root && root->destaged_sequence >= min_destaged_sequence) {
     return &*root_session_;
   }
@@ -320,8 +326,11 @@ void LeaseSession::keep_cached_blocks() {
 }
 
 std::string LeaseSession::describe_problem() const {
-  if (const Status& status = refusal_tracker_.get_availability(); !status.is_ok()) {
-    return std::string(status.get_message());
+  for (const Status* status :
+       {&refusal_tracker_.get_availability(), &refusal_tracker_.get_map_status()}) {
+    if (!status->is_ok()) {
+      return std::string(status->get_message());
+    }
   }
   if (const proto::Fragment* open = find_open_fragment(scope_.metadata.get_record());
       open != nullptr && scope_.recovery_wait == RecoveryWait::kWitness) {
@@ -343,7 +352,8 @@ std::string LeaseSession::describe_problem() const {
   if (std::string problem = supervisor_ ? supervisor_->describe_problem() : ""; !problem.empty()) {
     return problem;
   }
-  if (!repairer_->get_status().is_ok()) {
+  // No repair can copy a record that is damaged on every copy.
+  if (!repairer_->get_status().is_ok() && !is_log_damage(destager_->get_status())) {
     return fmt::format("a second copy cannot be restored: {}", repairer_->get_status());
   }
   if (!destager_->get_status().is_ok()) {
@@ -356,7 +366,7 @@ std::string LeaseSession::describe_problem() const {
     return fmt::format("writes wait until a merge or destage has reduced fragment_count to {}",
                        kMaxWritableFragmentCount);
   }
-  return {};
+  return std::string(destager_->get_loss_status().get_message());
 }
 
 void LeaseSession::fill_report(proto::VolumeReport& report) const {

@@ -76,15 +76,23 @@ bool UsageCounter::has_unstored_counts() const {
   return report.read_bytes() > stored->read_bytes() || report.write_bytes() > stored->write_bytes();
 }
 
+bool has_unstored_usage(VolumeMetadata& metadata) {
+  return !metadata.is_deleted() && metadata.get_usage().has_unstored_counts();
+}
+
+Future<> store_usage(VolumeMetadata& metadata) {
+  if (has_unstored_usage(metadata)) {
+    proto::UpdateLeaseRequest request;
+    request.mutable_report_usage();
+    std::ignore = co_await metadata.update_lease(std::move(request));
+  }
+}
+
 Future<> store_usage_continuously(EventLoop& loop, VolumeMetadata& metadata) {
   while (!metadata.is_deleted()) {
     co_await wait_at_most(loop, kStoreInterval, wait_until_moved(metadata));
     co_await loop.sleep_for(kFinalStoreDelay);
-    if (metadata.get_usage().has_unstored_counts()) {
-      proto::UpdateLeaseRequest request;
-      request.mutable_report_usage();
-      std::ignore = co_await metadata.update_lease(std::move(request));
-    }
+    co_await store_usage(metadata);
   }
 }
 

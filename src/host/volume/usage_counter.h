@@ -34,6 +34,9 @@ class UsageCounter {
   Epoch used_bytes_epoch_{};
 };
 
+bool has_unstored_usage(VolumeMetadata& metadata);
+// Makes one attempt, if there are such counts.
+Future<> store_usage(VolumeMetadata& metadata);
 // Every lease update carries the usage. This adds one periodically, and one after the export ends.
 Future<> store_usage_continuously(EventLoop& loop, VolumeMetadata& metadata);
 

@@ -250,6 +250,14 @@ Future<Result<proto::VolumeView>> commit_update(ManagerContext& context,
 Future<Result<proto::VolumeView>> update_lease(ManagerContext& context,
                                                proto::UpdateLeaseRequest request) {
   CO_RETURN_IF_ERROR(list_request_hosts(request));
+  // The caller may not know of the drain yet, which has perhaps returned already.
+  for (int index = 0; index < request.reconfigure().copies_size(); ++index) {
+    proto::Copy& copy = *request.mutable_reconfigure()->mutable_copies(index);
+    if (const proto::NodeRecord* witness = context.cache.find_node(copy.witness_host());
+        witness != nullptr && witness->is_draining()) {
+      copy.clear_witness_host();
+    }
+  }
   // An update on a rolled-back etcd would make the restore refuse the volume.
   const Status term_status = co_await context.replicas.check_recent_term();
   if (!term_status.is_ok()) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "manager/conversion/converter.h"
+#include "manager/nodes/host_dependents.h"
 #include "manager/status/manager_visibility.h"
 #include "manager/status/volume_health.h"
 #include "metadata/lease/lease_transitions.h"
@@ -64,7 +65,9 @@ std::string describe_wait(const MetadataCache& cache, const FleetSurvey& survey,
                           const proto::VolumeRecord& volume, const VolumeHealth& health,
                           const std::string& host) {
   std::string cause = "its copy is moving to another host, which must be up and have log space";
-  if (volume.lease().host() == host) {
+  if (!list_volume_hosts(volume).contains(host)) {
+    cause = "the host is its witness until its lease holder has sealed the open fragment";
+  } else if (volume.lease().host() == host) {
     cause = "the host releases the lease once the dirty data is destaged";
   } else if (!has_other_mirror(cache, survey, volume)) {
     cause = "no host in another rack than its owner's can take the copy; add or undrain one";
@@ -82,37 +85,32 @@ void add_reasons(DrainProgress& progress, std::vector<std::string> reasons) {
   }
 }
 
-// Such a record names no host, so whatever an otherwise empty host has in its log may belong to it.
-Future<DrainProgress> measure_unverified_logs(ManagerContext& context, std::string host) {
-  std::set<ShardId> shards;
-  const proto::NodeRecord* node = context.cache.find_node(host);
-  if (node != nullptr &&
-      std::ranges::any_of(std::views::values(context.cache.get_volumes()), is_unverified)) {
-    for (std::uint32_t index = 0; std::cmp_less(index, node->shards_size()); ++index) {
-      shards.insert({host, index});
-    }
-  }
-  const FleetSurvey survey = co_await survey_shards(context, std::move(shards), 0);
+// For a host that no record names.
+Future<DrainProgress> measure_local_state(ManagerContext& context, std::string host) {
+  const proto::HostReport report = co_await survey_host(context, std::move(host));
   DrainProgress progress;
-  for (const auto& [shard, report] : survey) {
-    progress.set_remaining_bytes(progress.remaining_bytes() +
-                                 (report.is_ok() ? report->log_cost_bytes() : 0));
-  }
-  if (progress.remaining_bytes() > 0) {
+  // Such a record names no host, so whatever the log has may belong to it.
+  if (report.log_cost_bytes() > 0 &&
+      std::ranges::any_of(std::views::values(context.cache.get_volumes()), is_unverified)) {
+    progress.set_remaining_bytes(report.log_cost_bytes());
     progress.add_wait_reasons(
         "its log may have the only writes of volumes that a restore has refused; it keeps them "
         "until those volumes are deleted");
   }
+  if (std::string reason = describe_unstored_usage(report); !reason.empty()) {
+    progress.add_wait_reasons(std::move(reason));
+  }
   co_return std::move(progress);
 }
 
-// No other host takes over such a lease, so a drain would otherwise wait for a stopped host.
-Future<Status> end_collections(ManagerContext& context, std::string host) {
+// No other host takes over such a lease, and no holder releases that of a refused volume.
+Future<Status> end_root_leases(ManagerContext& context, std::string host) {
   const std::set<std::uint64_t> volume_ids = context.cache.get_host_volume_ids(host);
   for (const std::uint64_t volume_id : volume_ids) {
     const proto::VolumeRecord* cached = context.cache.find_volume(volume_id);
     proto::VolumeRecord volume = cached != nullptr ? *cached : proto::VolumeRecord();
-    if (volume.root_group_id() != 0 && release_collection_lease(volume, host)) {
+    if (volume.root_group_id() != 0 &&
+        (release_collection_lease(volume, host) || return_refused_lease(volume, host))) {
       const Result<proto::VolumeRecord> stored =
           co_await context.records.write_record(make_volume_key(volume_id), std::move(volume));
       CO_RETURN_IF_ERROR(stored);
@@ -123,18 +121,24 @@ Future<Status> end_collections(ManagerContext& context, std::string host) {
 
 Future<Result<DrainProgress>> measure_host_drain(ManagerContext& context, std::string host) {
   // A transaction that adds the host to a volume compares its record, so none follows this read.
-  const Status status = co_await context.cache.synchronize();
+  Status status = co_await context.cache.synchronize();
   CO_RETURN_IF_ERROR(status);
-  const Status release_status = co_await end_collections(context, host);
-  CO_RETURN_IF_ERROR(release_status);
+  status = co_await end_root_leases(context, host);
+  CO_RETURN_IF_ERROR(status);
+  status = co_await end_transfer_exports(context, host);
+  CO_RETURN_IF_ERROR(status);
   const MetadataCache& cache = context.cache;
-  if (cache.get_host_volume_ids(host).empty()) {
-    co_return co_await measure_unverified_logs(context, std::move(host));
-  }
+  std::vector<std::string> blockers = list_record_blockers(context, host);
   std::vector<proto::VolumeRecord> volumes;
   std::set<ShardId> shards;
-  for (const std::uint64_t volume_id : cache.get_host_volume_ids(host)) {
-    shards.merge(list_volume_shards(cache, volumes.emplace_back(*cache.find_volume(volume_id))));
+  const std::set<std::uint64_t>& listed_ids = cache.get_host_volume_ids(host);
+  for (const auto& [volume_id, volume] : cache.get_volumes()) {
+    if (listed_ids.contains(volume_id) || find_witnessed_fragment(volume, host) != nullptr) {
+      shards.merge(list_volume_shards(cache, volumes.emplace_back(volume)));
+    }
+  }
+  if (volumes.empty() && blockers.empty()) {
+    co_return co_await measure_local_state(context, std::move(host));
   }
   const FleetSurvey survey = co_await survey_shards(context, std::move(shards), 0);
   std::set<ShardId> decisive_shards;
@@ -145,7 +149,6 @@ Future<Result<DrainProgress>> measure_host_drain(ManagerContext& context, std::s
 
   DrainProgress progress;
   progress.set_volume_count(volumes.size());
-  std::vector<std::string> blockers;
   std::vector<std::string> waits;
   for (const proto::VolumeRecord& volume : volumes) {
     const VolumeHealth health = assess_volume(cache, survey, volume, visibility);
@@ -168,6 +171,12 @@ Future<Result<DrainProgress>> measure_storage_drain(AdminServices& services, std
   DrainProgress progress;
   if (services.context.converter->needs_node(name) && !is_removed) {
     progress.add_wait_reasons("it holds chunks until the conversion to stripes ends");
+  }
+  // No later change of the table adds a group to the node, since it compares the nodes' flags.
+  const Status status = co_await placement.read_current_table();
+  if (!status.is_ok()) {
+    progress.add_wait_reasons(fmt::format("cannot read the group table: {}", status));
+    co_return std::move(progress);
   }
   if (!placement.is_ready()) {
     // The count is also zero while the controller has not loaded the map.

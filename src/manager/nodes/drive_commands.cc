@@ -66,9 +66,11 @@ Future<Result<api::Drive>> query_drive(stripe::GroupController& controller, std:
 Future<Status> start_drain(Operation& operation, stripe::GroupController& controller,
                            std::string node_name, stripe::DriveId drive_id) {
   if (!operation.has_set_draining) {
+    Status status = co_await controller.read_current_table();
+    CO_RETURN_IF_ERROR(status);
     const proto::Drive* known = controller.get_table().find_drive(drive_id);
     const bool is_removed = known != nullptr && known->is_removed();
-    const Status status =
+    status =
         co_await controller.set_drive_flags(node_name, drive_id, /*is_draining=*/true, is_removed);
     CO_RETURN_IF_ERROR(status);
     operation.has_set_draining = true;

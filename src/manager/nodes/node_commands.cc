@@ -9,11 +9,11 @@
 
 #include "base/probe.h"
 #include "manager/nodes/drain_progress.h"
+#include "manager/nodes/host_dependents.h"
 #include "manager/nodes/revocation_commands.h"
 #include "manager/nodes/storage_loss.h"
 #include "manager/status/fleet_survey.h"
 #include "metadata/lease/lease_transitions.h"
-#include "metadata/lease/witness_host.h"
 
 namespace twinblk {
 namespace {
@@ -149,13 +149,6 @@ bool has_running_copy(const MetadataCache& cache, const FleetSurvey& survey,
   });
 }
 
-// Returns null unless `host` is the witness of the volume's open fragment.
-const proto::Fragment* find_witnessed_fragment(const proto::VolumeRecord& volume,
-                                               const std::string& host) {
-  const proto::Fragment* open = find_open_fragment(volume);
-  return open != nullptr && get_witness_host(*open) == host ? open : nullptr;
-}
-
 Future<FleetSurvey> survey_witnessed_volumes(ManagerContext& context, const std::string& host) {
   std::set<ShardId> shards;
   for (const auto& [volume_id, volume] : context.cache.get_volumes()) {
@@ -192,6 +185,22 @@ Status check_no_dependent_volume(const MetadataCache& cache, const FleetSurvey& 
                     "--accept-rollback-risk lets a restarted copy recover alone, which loses "
                     "acknowledged writes if that copy's disk was rolled back",
                     volume_ids.size(), host, fmt::join(names, ", "));
+}
+
+// The removal revokes the host, which then neither serves an export nor stores its counters.
+Future<Status> check_no_dependent_state(ManagerContext& context, std::string host) {
+  if (const std::vector<std::string> blockers = list_record_blockers(context, host);
+      !blockers.empty()) {
+    co_return make_error(
+        ErrorCode::kFailedPrecondition,
+        "host {} is in use: {}. If it is lost for good, add --accept-rollback-risk", host,
+        fmt::join(blockers, "; "));
+  }
+  const proto::HostReport report = co_await survey_host(context, host);
+  if (const std::string reason = describe_unstored_usage(report); !reason.empty()) {
+    co_return make_error(ErrorCode::kTimeout, "host {} is not removed yet: {}", host, reason);
+  }
+  co_return Status();
 }
 
 // I9.
@@ -275,6 +284,10 @@ Future<Result<admin::v1::Node>> try_remove_node(Operation& operation,
   if (!request.accept_rollback_risk() && !node->is_removed()) {
     const FleetSurvey survey = co_await survey_witnessed_volumes(context, node->name());
     CO_RETURN_IF_ERROR(check_no_dependent_volume(context.cache, survey, node->name()));
+    if (node->role() == proto::NODE_ROLE_HOST) {
+      const Status status = co_await check_no_dependent_state(context, node->name());
+      CO_RETURN_IF_ERROR(status);
+    }
   }
   const bool was_draining = node->is_draining();
   Status status = co_await start_drain(operation, *node);

@@ -269,6 +269,10 @@ Future<Result<bool>> ControlLoop::run_round() {
   for (const proto::StripeGroup& group : changes.groups) {
     changed_group_ids.emplace_back(GroupId{group.id()});
   }
+  // A drain that began during this round may have found its node empty.
+  if (inventory.flag_comparison) {
+    changes.comparisons.push_back(*inventory.flag_comparison);
+  }
   status = co_await store_.commit_changes(std::move(changes), revision);
   CO_RETURN_IF_ERROR(status);
   if (*is_recovery) {

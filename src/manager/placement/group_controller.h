@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,8 @@ struct ClusterInventory {
   std::vector<proto::NodeRecord> storage_nodes;  // Removed ones included.
   std::size_t host_count = 1;
   std::size_t volume_count = 0;
+  // It fails once the flags of a node differ from those in `storage_nodes`.
+  std::optional<Transaction::Comparison> flag_comparison;
 };
 
 struct GroupLoss {
@@ -60,6 +63,9 @@ class GroupController {
   // Gives up the groups that depend on the destroyed nodes, and returns their number. After
   // kConflict the caller may repeat it.
   virtual Future<Result<std::uint32_t>> reset_destroyed_groups(GroupLoss loss) = 0;
+
+  // Afterward the table has every change that was committed before the call.
+  virtual Future<Status> read_current_table() = 0;
 
   // The number of groups that still need the node's data. A node that is draining or removed can
   // be switched off once this is zero.

@@ -17,6 +17,10 @@ inline constexpr std::uint64_t kActiveExportVersion = 1;
 std::vector<proto::SnapshotExportRecord> list_active_exports(const ManagerContext& context,
                                                              const std::string& host);
 
+// The names of the exports of `host` whose own or volume's record is unreadable.
+std::vector<std::string> list_unreadable_exports(const ManagerContext& context,
+                                                 const std::string& host);
+
 std::string make_ended_export_key(const proto::SnapshotExportRecord& record);
 // Adds what ends the export if `record` is still current.
 void add_export_end(proto::SnapshotExportRecord record, Transaction& transaction);

@@ -6,6 +6,7 @@
 #include <chrono>
 
 #include "base/probe.h"
+#include "manager/store/record_validation.h"
 #include "metadata/lease/lease_transitions.h"
 #include "metadata/revocations.h"
 
@@ -145,7 +146,10 @@ void MetadataCache::apply_entry(const KeyValue& entry) {
     status = cluster.get_status();
   } else if (entry.key == kRevocationsKey) {
     status = apply_revocations(entry);
-  } else if (entry.key == kReplicaNodesKey) {
+  } else {
+    status = validate_uncached_record(entry);
+  }
+  if (entry.key == kReplicaNodesKey) {
     records_.replica_nodes.reset();
   }
   if (status.is_ok()) {

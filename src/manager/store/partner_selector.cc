@@ -68,6 +68,7 @@ void PartnerSelector::invalidate_selections(const std::string& changed_host,
            mix_bits(entry.second.host_hash + changed_hash) <= entry.second.max_relevant_score;
   });
   cached_partners_.clear();
+  cached_rack_partners_.clear();
 }
 
 const std::vector<std::string>& PartnerSelector::select_partners(const std::string& host,
@@ -92,6 +93,26 @@ const std::vector<std::string>& PartnerSelector::select_partners(const std::stri
     }
   }
   return partners;
+}
+
+const std::vector<std::string>& PartnerSelector::select_rack_partners(const std::string& host,
+                                                                      const std::string& rack) {
+  const auto [entry, is_new] = cached_rack_partners_.try_emplace({host, rack});
+  const auto candidates = candidates_by_rack_.find(rack);
+  if (is_new && candidates != candidates_by_rack_.end()) {
+    const std::uint64_t host_hash = hash_name(host);
+    std::vector<std::pair<std::uint64_t, std::string_view>> hosts;
+    for (const Candidate& candidate : candidates->second) {
+      if (*candidate.name != host) {
+        hosts.emplace_back(mix_bits(host_hash + candidate.name_hash), *candidate.name);
+      }
+    }
+    hosts.erase(sort_lowest(hosts, kMaxRackPartnerCount), hosts.end());
+    for (const auto& [score, name] : hosts) {
+      entry->second.emplace_back(name);
+    }
+  }
+  return entry->second;
 }
 
 const std::vector<std::string>& PartnerSelector::get_preferences(const std::string& host,

@@ -11,6 +11,7 @@ namespace twinblk {
 inline constexpr std::size_t kMaxPartnerCount = 16;
 // A host with fewer mutual partners, or with all in one rack, also gets one-sided ones.
 inline constexpr std::size_t kMinPartnerCount = 8;
+inline constexpr std::size_t kMaxRackPartnerCount = 3;
 
 // Chooses the hosts that may mirror a host's volumes. Each host prefers kMaxPartnerCount others, by
 // rendezvous hashing with a score that is symmetric in the two hosts. Hosts that prefer each other
@@ -25,6 +26,9 @@ class PartnerSelector {
   // Returns up to kMaxPartnerCount candidates outside `rack`, spread over the other racks.
   // `host` need not be a candidate. The result is valid until the next call.
   const std::vector<std::string>& select_partners(const std::string& host, const std::string& rack);
+  // The same for up to kMaxRackPartnerCount other candidates in `rack`.
+  const std::vector<std::string>& select_rack_partners(const std::string& host,
+                                                       const std::string& rack);
 
  private:
   using HostAndRack = std::pair<std::string, std::string>;
@@ -48,6 +52,7 @@ class PartnerSelector {
   std::map<std::string, std::vector<Candidate>> candidates_by_rack_;
   std::map<HostAndRack, Preferences> cached_preferences_;
   std::map<HostAndRack, std::vector<std::string>> cached_partners_;
+  std::map<HostAndRack, std::vector<std::string>> cached_rack_partners_;
 };
 
 }  // namespace twinblk

@@ -124,6 +124,11 @@ ReplicaNodeConfiguration::ReplicaNodeConfiguration(const std::optional<std::stri
         recipients_.insert(replica_node.name());
       }
     }
+  } else {
+    is_unreadable_ = true;
+    for (const auto& replica_node : selected_) {
+      sets_.push_back({replica_node});
+    }
   }
   std::erase(sets_, ReplicaNodeSet());
   is_stored_ = !sets_.empty();
@@ -141,7 +146,8 @@ std::set<std::string> ReplicaNodeConfiguration::list_members() const {
 }
 
 bool ReplicaNodeConfiguration::needs_change() const {
-  return !selected_.empty() && (!is_stored_ || sets_.size() > 1 || sets_[0] != selected_);
+  return !is_unreadable_ && !selected_.empty() &&
+         (!is_stored_ || sets_.size() > 1 || sets_[0] != selected_);
 }
 
 bool ReplicaNodeConfiguration::is_write_quorum(const std::set<std::string>& names) const {

@@ -47,7 +47,8 @@ class ReplicaNodeQuorum {
 // joint consensus, so the quorums before and after a change intersect. It performs no I/O.
 class ReplicaNodeConfiguration {
  public:
-  // `stored_value` is that of kReplicaNodesKey. Without one, the selected replica nodes count.
+  // `stored_value` is that of kReplicaNodesKey. Without one, the selected replica nodes count. An
+  // unparsable one is not replaced, and a quorum then needs all of them.
   ReplicaNodeConfiguration(const std::optional<std::string>& stored_value,
                            const std::vector<proto::NodeRecord>& nodes);
 
@@ -76,6 +77,7 @@ class ReplicaNodeConfiguration {
   std::set<std::string> recipients_;
   std::set<std::string> lost_names_;  // Those that are is_absent.
   bool is_stored_ = false;
+  bool is_unreadable_ = false;
 };
 
 // Those that have reached `revision`, which is positive.

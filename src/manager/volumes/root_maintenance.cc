@@ -12,6 +12,7 @@
 #include "manager/placement/group_controller.h"
 #include "manager/snapshots/snapshot_records.h"
 #include "manager/volumes/attachment.h"
+#include "manager/volumes/log_key_copier.h"
 #include "manager/volumes/root_changes.h"
 #include "manager/volumes/root_leases.h"
 #include "manager/volumes/volume_deletion.h"
@@ -76,6 +77,7 @@ RootMaintenance::RootMaintenance(AdminServices& services, stripe::GroupDirectory
     : services_(services), context_(services.context), groups_(groups), task_(run_continuously()) {}
 
 Future<> RootMaintenance::run_continuously() {
+  const Future<> log_key_copies = copy_log_keys_continuously(context_);
   while (true) {
     co_await context_.loop.sleep_for(kPollInterval);
     if (context_.store.check_state().is_ok()) {

@@ -4,11 +4,13 @@
 #include <memory>
 #include <vector>
 
+#include "backend/api/extents.h"
 #include "backend/root/root_client.h"
 #include "base/block_ranges.h"
 #include "base/probe.h"
 #include "manager/images/parent_chain.h"
 #include "manager/images/snapshot_access.h"
+#include "manager/keys/master_keys.h"
 #include "manager/volumes/unreadable_ranges.h"
 #include "manager/volumes/volume_roots.h"
 
@@ -23,11 +25,14 @@ constexpr std::uint64_t kRegionBlockCount = kGiB / kBlockSize;
 // steps.
 constexpr std::uint64_t kSplitCount = 16;
 
-Future<Result<Ranges>> find_unreadable_ranges(BackendVolume& volume, BlockRange range) {
+// Adds the extents with data to `readable`, in any order.
+Future<Result<Ranges>> find_unreadable_ranges(BackendVolume& volume, BlockRange range,
+                                              std::vector<Extent>& readable) {
   const Result<std::vector<Extent>> extents = co_await volume.read(range);
   Ranges unreadable;
   if (extents.get_status().get_code() != ErrorCode::kCorruption) {
     CO_RETURN_IF_ERROR(extents);
+    std::ranges::remove_copy_if(*extents, std::back_inserter(readable), &Extent::is_zero);
     co_return unreadable;
   }
   if (range.count == 1) {
@@ -38,7 +43,8 @@ Future<Result<Ranges>> find_unreadable_ranges(BackendVolume& volume, BlockRange 
   const std::uint64_t part_block_count = divide_rounding_up(range.count, kSplitCount);
   std::vector<Future<Result<Ranges>>> reads;
   for (std::uint64_t first = range.first; first < range.get_end(); first += part_block_count) {
-    reads.push_back(find_unreadable_ranges(volume, range.intersect({first, part_block_count})));
+    reads.push_back(
+        find_unreadable_ranges(volume, range.intersect({first, part_block_count}), readable));
   }
   for (Future<Result<Ranges>>& read : reads) {
     const Result<Ranges> part = co_await read;
@@ -65,23 +71,33 @@ Ranges split_into_batches(const Ranges& ranges) {
 
 class SalvageScan {
  public:
-  SalvageScan(Operation& operation, NamedVolume& target)
+  // Without `remaining`, the source is the target's parent.
+  SalvageScan(Operation& operation, NamedVolume& target, std::optional<RemainingContents> remaining)
       : operation_(operation),
         context_(operation.context),
         access_(context_.volume_roots->get_snapshot_access()),
         name_(target.name),
         target_(*target.view.mutable_volume()),
-        source_(open_snapshot(context_, decode_snapshot_address(target_.parent()))),
+        remaining_(std::move(remaining)),
         root_register_(stripe::create_root_register(
             context_.loop, context_.rpc_client, context_.volume_roots->get_groups(),
             VolumeId{target_.id()}, stripe::GroupId{target_.root_group_id()})) {
-    source_->set_rate({target_.paid_iops(), target_.weight()});
+    if (const auto address =
+            remaining_ ? remaining_->stripes : decode_snapshot_address(target_.parent())) {
+      source_ = open_snapshot(context_, *address);
+      source_->set_rate({target_.paid_iops(), target_.weight()});
+    }
   }
 
   Future<Status> scan_source() {
     Status status = co_await acquire_target();
     CO_RETURN_IF_ERROR(status);
-    const BlockRange source_range{0, target_.parent().block_count()};
+    if (remaining_) {
+      status = co_await store_source_keys();
+      CO_RETURN_IF_ERROR(status);
+    }
+    const BlockRange source_range{
+        0, remaining_ ? remaining_->block_count : target_.parent().block_count()};
     if (name_.salvage().verified_block_count() > 0) {
       COUNT_PROBE("manager.salvage_resumed");
     }
@@ -90,11 +106,15 @@ class SalvageScan {
       status = co_await scan_region(source_range.intersect({first, kRegionBlockCount}));
       CO_RETURN_IF_ERROR(status);
     }
+    skip_to_block(source_range.count);
     name_.mutable_salvage()->set_is_complete(true);
     encode_root_anchor(writer_->get_commit_state().version, target_);
     // Otherwise the target would keep the source's lost stripes, or exceed the depth of a chain.
-    target_.set_should_flatten(name_.salvage().unreadable_block_count() > 0 ||
-                               list_ancestor_ids(context_.cache, target_).size() > kMaxParentCount);
+    if (target_.has_parent()) {
+      target_.set_should_flatten(name_.salvage().unreadable_block_count() > 0 ||
+                                 list_ancestor_ids(context_.cache, target_).size() >
+                                     kMaxParentCount);
+    }
     writer_.reset();
     co_return co_await advance_epoch();
   }
@@ -124,6 +144,26 @@ class SalvageScan {
     co_return Status();
   }
 
+  // The blocks are copied without being decrypted.
+  Future<Status> store_source_keys() {
+    proto::RootChanges changes;
+    for (const proto::WrappedKey& key : remaining_->keys) {
+      Result<proto::WrappedKey> rewrapped = co_await context_.master_keys->rewrap_key(key);
+      CO_RETURN_IF_ERROR(rewrapped);
+      *changes.add_stored_keys() = *std::move(rewrapped);
+    }
+    const Result<stripe::CommitState> state = co_await writer_->commit_changes(changes);
+    co_return state.get_status();
+  }
+
+  // Without stripes, nothing shows what a block outside the log held.
+  void skip_to_block(std::uint64_t block) {
+    const std::uint64_t first = name_.salvage().verified_block_count();
+    if (!source_ && first < block) {
+      append_unreadable_ranges({{first, block - first}}, *name_.mutable_salvage());
+    }
+  }
+
   // Also stores the name record, so that the next commit of any other attempt fails.
   Future<Status> advance_epoch() {
     target_.set_epoch(target_.epoch() + 1);
@@ -140,12 +180,19 @@ class SalvageScan {
   Future<Status> scan_region(BlockRange region) {
     operation_.pending_step = fmt::format("the salvage has reached offset {} of {} bytes",
                                           region.first * kBlockSize, target_.size_bytes());
-    Result<Ranges> allocated = co_await source_->find_allocated_ranges(region);
+    Result<Ranges> allocated = Ranges();
+    if (source_) {
+      allocated = co_await source_->find_allocated_ranges(region);
+    }
     // The reads then find the blocks of the lost map pages.
     if (allocated.get_status().get_code() == ErrorCode::kCorruption) {
       allocated = Ranges(1, region);
     }
     CO_RETURN_IF_ERROR(allocated);
+    if (remaining_) {
+      std::ranges::copy(remaining_->log.list_ranges(region), std::back_inserter(*allocated));
+      allocated = merge_ranges(*std::move(allocated));
+    }
     const Ranges batches = split_into_batches(*allocated);
     for (const BlockRange batch : batches) {
       const Status status = co_await scan_batch(batch);
@@ -154,18 +201,55 @@ class SalvageScan {
     co_return Status();
   }
 
-  Future<Status> scan_batch(BlockRange batch) {
-    const Result<Ranges> unreadable = co_await find_unreadable_ranges(*source_, batch);
-    CO_RETURN_IF_ERROR(unreadable);
-    if (!unreadable->empty()) {
-      std::vector<Extent> zeroes;
-      for (const BlockRange& range : *unreadable) {
-        zeroes.push_back({range});
-      }
-      const auto state = co_await writer_->commit_base_extents(std::move(zeroes));
-      CO_RETURN_IF_ERROR(state);
-      append_unreadable_ranges(*unreadable, *name_.mutable_salvage());
+  Future<Status> store_zeroes(const Ranges& ranges) {
+    if (ranges.empty()) {
+      co_return Status();
     }
+    std::vector<Extent> zeroes;
+    for (const BlockRange& range : ranges) {
+      zeroes.push_back({range});
+    }
+    const auto state = co_await writer_->commit_base_extents(std::move(zeroes));
+    co_return state.get_status();
+  }
+
+  // Commits `extents` and, on top of them, the log's. Updates `unreadable` accordingly.
+  Future<Status> copy_batch(BlockRange batch, std::vector<Extent> extents, Ranges& unreadable) {
+    Result<std::vector<Extent>> log_extents = co_await remaining_->log.read_extents(batch);
+    CO_RETURN_IF_ERROR(log_extents);
+    unreadable = subtract_ranges(unreadable, list_ranges(*log_extents));
+    for (Extent& extent : *log_extents) {
+      const std::uint32_t key_id = extent.data.key_id;
+      if (extent.is_lost || (key_id != 0 && std::ranges::count(remaining_->keys, key_id,
+                                                               &proto::WrappedKey::id) == 0)) {
+        unreadable.push_back(extent.range);
+        extent = {extent.range};
+      }
+    }
+    unreadable = merge_ranges(std::move(unreadable));
+    sort_extents(extents);
+    const Sequence sequence = writer_->get_commit_state().destaged_sequence;
+    Status status = co_await writer_->stage_extents(sequence, std::move(extents));
+    CO_RETURN_IF_ERROR(status);
+    status = co_await writer_->stage_extents(sequence, *std::move(log_extents));
+    CO_RETURN_IF_ERROR(status);
+    const Result<stripe::CommitState> state = co_await writer_->commit_extents(sequence, sequence);
+    co_return state.get_status();
+  }
+
+  Future<Status> scan_batch(BlockRange batch) {
+    std::vector<Extent> extents;
+    Result<Ranges> unreadable = Ranges(1, batch);
+    if (source_) {
+      unreadable = co_await find_unreadable_ranges(*source_, batch, extents);
+      CO_RETURN_IF_ERROR(unreadable);
+    }
+    Future<Status> commit =
+        remaining_ ? copy_batch(batch, std::move(extents), *unreadable) : store_zeroes(*unreadable);
+    const Status status = co_await commit;
+    CO_RETURN_IF_ERROR(status);
+    skip_to_block(batch.first);
+    append_unreadable_ranges(*unreadable, *name_.mutable_salvage());
     name_.mutable_salvage()->set_verified_block_count(batch.get_end());
     const Result<proto::NameRecord> stored =
         co_await context_.records.write_record(make_name_key(target_.name()), name_);
@@ -182,16 +266,16 @@ class SalvageScan {
   SnapshotAccess& access_;
   proto::NameRecord& name_;
   proto::VolumeRecord& target_;
-  std::unique_ptr<LayeredVolume> source_;
+  std::optional<RemainingContents> remaining_;
+  std::unique_ptr<LayeredVolume> source_;  // Null without a root.
   std::unique_ptr<stripe::RootRegister> root_register_;
   std::unique_ptr<stripe::PacedStripeStore> store_;
   std::unique_ptr<stripe::StripeVolume> writer_;
 };
 
-}  // namespace
-
-Future<Status> replace_unreadable_blocks(Operation& operation, NamedVolume& target) {
-  SalvageScan scan(operation, target);
+Future<Status> run_scan(Operation& operation, NamedVolume& target,
+                        std::optional<RemainingContents> remaining) {
+  SalvageScan scan(operation, target, std::move(remaining));
   const Status status = co_await scan.scan_source();
   if (status.get_code() == ErrorCode::kFenced) {
     co_return make_error(ErrorCode::kFailedPrecondition,
@@ -200,6 +284,17 @@ Future<Status> replace_unreadable_blocks(Operation& operation, NamedVolume& targ
                          target.get_record().name());
   }
   co_return status;
+}
+
+}  // namespace
+
+Future<Status> replace_unreadable_blocks(Operation& operation, NamedVolume& target) {
+  return run_scan(operation, target, std::nullopt);
+}
+
+Future<Status> copy_remaining_blocks(Operation& operation, NamedVolume& target,
+                                     RemainingContents contents) {
+  return run_scan(operation, target, std::move(contents));
 }
 
 }  // namespace twinblk

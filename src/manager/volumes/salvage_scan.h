@@ -1,5 +1,10 @@
 #pragma once
 
+#include <optional>
+
+#include "backend/api/layered_volume.h"
+#include "manager/keys/root_keys.h"
+#include "manager/volumes/salvaged_log.h"
 #include "manager/volumes/volume_catalog.h"
 
 namespace twinblk {
@@ -8,5 +13,17 @@ namespace twinblk {
 // zeroes over its unreadable blocks. Then it marks the salvage complete. Each attempt holds the
 // target's root under a new epoch, which fences earlier attempts (B4).
 Future<Status> replace_unreadable_blocks(Operation& operation, NamedVolume& target);
+
+// What remains of a volume whose root or map is lost.
+struct RemainingContents {
+  std::optional<SnapshotAddress> stripes;  // Absent without a root.
+  SalvagedLog& log;
+  WrappedKeys keys;
+  std::uint64_t block_count = 0;
+};
+
+// The same for a target without a parent, into which it copies the readable blocks.
+Future<Status> copy_remaining_blocks(Operation& operation, NamedVolume& target,
+                                     RemainingContents contents);
 
 }  // namespace twinblk

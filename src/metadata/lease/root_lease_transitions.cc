@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "metadata/lease/lease_transitions.h"
+
 namespace twinblk {
 namespace {
 
@@ -53,6 +55,21 @@ void grant_root_lease(proto::VolumeRecord& record, const std::string& host,
   holder.set_host(host);
   grant_lease(record, holder);
   record.set_needs_root_lease(true);
+}
+
+bool return_refused_lease(proto::VolumeRecord& record, const std::string& host) {
+  if (record.lease().host() != host || record.refusal().empty() || record.fragments().empty()) {
+    return false;
+  }
+  proto::VolumeRecord without_lease = record;
+  without_lease.clear_lease();
+  if (list_volume_hosts(without_lease).contains(host)) {
+    return false;
+  }
+  proto::Copy holder;
+  holder.set_host(record.fragments().rbegin()->copies(0).host());
+  grant_lease(record, holder);
+  return true;
 }
 
 void end_lease(proto::VolumeRecord& record) {

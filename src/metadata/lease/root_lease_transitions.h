@@ -40,6 +40,9 @@ void grant_lease(proto::VolumeRecord& record, const proto::Copy& holder);
 void grant_root_lease(proto::VolumeRecord& record, const std::string& host,
                       std::uint64_t base_epoch);
 // Requires that the record has no fragment.
+// Returns the lease of a refused volume from `host`, which has no other role in it, to a host of
+// its log. Returns false, and changes nothing, in any other state.
+bool return_refused_lease(proto::VolumeRecord& record, const std::string& host);
 void end_lease(proto::VolumeRecord& record);
 // Records that the holder has finished all its work.
 void complete_root_work(proto::VolumeRecord& record,

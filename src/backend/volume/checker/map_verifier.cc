@@ -39,7 +39,7 @@ class MapVerifier {
     co_await visit_pages(checkpoint_.index_pages, &MapVerifier::verify_index_page);
     co_await visit_pages(leaves_, &MapVerifier::verify_leaf);
     co_await visit_pages(checkpoint_.bitmap_pages, &MapVerifier::verify_bitmap_page);
-    if (is_map_complete_) {
+    if (is_map_complete_ && !catalog_.root.has_inexact_bitmaps()) {
       verify_live_list();
     }
     co_return std::move(references_);
@@ -266,6 +266,11 @@ class MapVerifier {
       add_inconsistency(report_,
                         fmt::format("block={} has generation={}, which is above the root's",
                                     entry.first_block, entry.generation));
+    }
+    if (entry.location == Location::kLost) {
+      report_.lost_block_count += entry.block_count;
+      add_problem(report_, fmt::format("block={} count={} was unreadable in the write log",
+                                       entry.first_block, entry.block_count));
     }
     if (!entry.has_data()) {
       return;

@@ -76,7 +76,7 @@ std::vector<MapEntry> read_runs(ByteReader& reader, BlockRange filter, bool is_s
     segment_block = next_block - entry_block_count;
     const BlockRange part = run.overlaps(filter) ? run.intersect(filter) : BlockRange{run.first, 0};
     if ((header & kHasNoData) != 0) {
-      const Location state{reader.read_varint(to_integer(Location::kZeroed))};
+      const Location state{reader.read_varint(to_integer(Location::kLost))};
       if (part.count > 0) {
         entries.push_back({static_cast<std::uint32_t>(part.first),
                            static_cast<std::uint32_t>(part.count), state, 0, generation});

@@ -22,8 +22,8 @@ enum class Ordinal : std::uint64_t {};
 inline constexpr std::uint64_t kMaxOrdinal = (std::uint64_t{1} << 48) - 1;
 constexpr std::uint64_t format_as(Ordinal value) { return to_integer(value); }
 
-// A page of a stripe, or one of two states without data.
-enum class Location : std::uint64_t { kUnwritten = 0, kZeroed = 1 };
+// A page of a stripe, or one of three states without data. A lost block fails its reads.
+enum class Location : std::uint64_t { kUnwritten = 0, kZeroed = 1, kLost = 2 };
 inline constexpr int kPageIndexBits = 11;
 
 constexpr Location make_location(Ordinal ordinal, std::uint32_t page) {

@@ -329,7 +329,7 @@ Result<Checkpoint> decode_checkpoint(std::span<const std::byte> bytes, VolumeId 
 
 Status validate_root(const proto::Root& root) {
   constexpr std::uint64_t kFeatures =
-      kSnapshotFeature | kLegacyLayerFeature | kParentFeature | kEncryptionFeature;
+      kSnapshotFeature | kLegacyLayerFeature | kParentFeature | kEncryptionFeature | kLossFeature;
   if (root.format_version() != kRootFormatVersion || (root.required_features() & ~kFeatures) != 0) {
     return make_error(ErrorCode::kUnsupported,
                       "volume_id={}: format_version={} with required_features={:#x} needs a later "

@@ -64,6 +64,8 @@ class Checkpointer {
     context_.frozen = std::exchange(context_.committed, {});
     context_.update_memory_usage();
     tree_->catalog = context_.catalog;
+    tree_->lost_index_pages = context_.tree->lost_index_pages;
+    layer_features_ = get_layer_features(context_.root);
     checkpoint_.catalog = *context_.catalog;
     checkpoint_.record_number = context_.get_record_number();
     checkpoint_.watermark = {Epoch{context_.root.epoch()}, WriterId{context_.root.writer_id()},
@@ -127,6 +129,7 @@ class Checkpointer {
       const std::size_t end_item = find_item(index);
       const bool is_old_page = index < old_pages.size();
       if (is_old_page &&
+          std::ranges::count(tree_->lost_index_pages, old_pages[index].location) == 0 &&
           (is_changed[index] || sparse_stripes_.contains(get_ordinal(old_pages[index].location)) ||
            (end_item > next_item && end_item - next_item < items.page_capacity / 4))) {
         continue;
@@ -203,6 +206,12 @@ class Checkpointer {
     tree_->bitmap_pages = co_await rewrite_pages(batch, context_.tree->bitmap_pages, items);
   }
 
+  bool may_have_leaves_of_lost_index_page(const StripeDescriptor& stripe) const {
+    return !stripe.has_data() && std::ranges::any_of(tree_->lost_index_pages, [&](Location page) {
+      return stripe.ordinal <= get_ordinal(page);
+    });
+  }
+
   Future<> list_live_stripes(const StripeBatch& batch) {
     const PageCounts map_page_counts = co_await count_map_pages(*tree_);
     std::vector<StripeDescriptor>& live = checkpoint_.live_stripes;
@@ -210,7 +219,8 @@ class Checkpointer {
       if (stripe.record_number > checkpoint_.record_number) {
         return;
       }
-      if (stripe.live_page_count > 0 || map_page_counts.contains(stripe.descriptor.ordinal)) {
+      if (stripe.live_page_count > 0 || map_page_counts.contains(stripe.descriptor.ordinal) ||
+          may_have_leaves_of_lost_index_page(stripe.descriptor)) {
         live.push_back(stripe.descriptor);
       } else {
         dead_stripes_.push_back(stripe.descriptor.ordinal);
@@ -225,6 +235,9 @@ class Checkpointer {
     const Semaphore::Permit permit = co_await context_.commit_mutex.acquire();
     proto::Root root = context_.root;
     set_checkpoint(root, stripes.back());
+    root.set_checkpoint_layer_features(layer_features_);
+    root.set_has_inexact_bitmaps(context_.has_inexact_bitmaps);
+    set_required_features(root);
     if (context_.get_record_number() == checkpoint_.record_number) {
       root.clear_last_commit();
       root.clear_last_commit_code();
@@ -258,6 +271,7 @@ class Checkpointer {
 
   VolumeContext& context_;
   Checkpoint checkpoint_;
+  std::uint64_t layer_features_ = 0;
   std::shared_ptr<MapTree> tree_ = std::make_shared<MapTree>();
   absl::flat_hash_set<Ordinal> sparse_stripes_;
   std::vector<Ordinal> dead_stripes_;

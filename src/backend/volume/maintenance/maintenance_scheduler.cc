@@ -90,6 +90,7 @@ Future<Status> MaintenanceScheduler::collect_before_release() {
 
 Future<> MaintenanceScheduler::run_maintenance() {
   co_await load_map(context_);
+  const Future<> index_page_watch = watch_lost_index_pages(context_);
   while (context_.failure.is_ok()) {
     update_idle_state();
     Future<> change = context_.changed.wait();

@@ -1,6 +1,8 @@
 #pragma once
 
-#include "backend/volume/volume_context.h"
+#include <memory>
+
+#include "backend/volume/stripe_batch.h"
 
 namespace twinblk::stripe {
 
@@ -15,5 +17,8 @@ Future<> publish_anchored_checkpoints(VolumeContext& context);
 
 // True if neither has work left, even once every commit is anchored.
 bool is_deletion_complete(const VolumeContext& context);
+
+// Retires the stripes of a batch that no commit will add. No overlay refers to them any more.
+Future<> delete_uncommitted_stripes(VolumeContext& context, std::unique_ptr<StripeBatch> batch);
 
 }  // namespace twinblk::stripe

@@ -22,6 +22,9 @@ struct MapTree {
   std::vector<PageReference> leaves;  // Each page of each leaf.
   std::vector<PageReference> index_pages;
   std::vector<PageReference> bitmap_pages;
+  // Those of index_pages that are unreadable. Each is also in `leaves`, where it stands for its
+  // leaves as one that cannot be decoded.
+  std::vector<Location> lost_index_pages;
   Overlay deferred;  // Changes to leaves that were unreadable.
   // The checkpoint's catalog, which needs every entry of the leaves that are not stale.
   std::shared_ptr<const proto::SnapshotCatalog> catalog;

@@ -23,7 +23,8 @@ struct LiveStripe {
   PageBitmap live_pages;
   std::uint32_t live_page_count = 0;
   bool is_bitmap_changed = false;  // Since the last checkpoint.
-  TimePoint retry_time{};          // It has unreadable blocks, so collection skips it until then.
+  // It has unreadable blocks, or live_pages may have dead ones, so collection skips it until then.
+  TimePoint retry_time{};
 };
 
 // The stripes that a volume's ordinals name.

@@ -1,0 +1,87 @@
+#include "manager/nodes/host_dependents.h"
+
+#include <fmt/format.h>
+
+#include <set>
+#include <utility>
+
+#include "manager/snapshots/snapshot_exports.h"
+#include "manager/status/fleet_survey.h"
+#include "metadata/lease/witness_host.h"
+#include "metadata/snapshot_export.h"
+
+namespace twinblk {
+namespace {
+
+std::vector<proto::SnapshotExportRecord> list_exports(const ManagerContext& context,
+                                                      const std::string& host) {
+  return list_cached_records<proto::SnapshotExportRecord>(context,
+                                                          make_snapshot_export_key(host, ""));
+}
+
+}  // namespace
+
+const proto::Fragment* find_witnessed_fragment(const proto::VolumeRecord& volume,
+                                               const std::string& host) {
+  const proto::Fragment* open = find_open_fragment(volume);
+  return open != nullptr && get_witness_host(*open) == host ? open : nullptr;
+}
+
+std::vector<std::string> list_record_blockers(const ManagerContext& context,
+                                              const std::string& host) {
+  std::vector<std::string> blockers;
+  for (const proto::SnapshotExportRecord& record : list_exports(context, host)) {
+    if (!record.is_transfer()) {
+      blockers.push_back(
+          fmt::format("snapshot {0} is attached: run `twinblk snapshot detach {0} --host {1}`",
+                      get_export_name(record), host));
+    }
+  }
+  for (const auto& [key, cause] : context.cache.get_unreadable_keys()) {
+    if (key.starts_with(kVolumeKeyPrefix) || key.starts_with(make_snapshot_export_key(host, ""))) {
+      blockers.push_back(
+          fmt::format("etcd key {} is unreadable and may name {}: restore its value", key, host));
+    }
+  }
+  return blockers;
+}
+
+Future<Status> end_transfer_exports(ManagerContext& context, std::string host) {
+  const std::vector<proto::SnapshotExportRecord> records = list_exports(context, host);
+  for (const proto::SnapshotExportRecord& record : records) {
+    if (record.is_transfer()) {
+      Transaction transaction;
+      add_export_end(record, transaction);
+      const Result<Revision> revision = co_await context.records.commit(std::move(transaction));
+      CO_RETURN_IF_ERROR(revision);
+    }
+  }
+  co_return Status();
+}
+
+Future<proto::HostReport> survey_host(ManagerContext& context, std::string host) {
+  std::set<ShardId> shards;
+  if (const proto::NodeRecord* node = context.cache.find_node(host)) {
+    for (std::uint32_t index = 0; std::cmp_less(index, node->shards_size()); ++index) {
+      shards.insert({host, index});
+    }
+  }
+  const FleetSurvey survey = co_await survey_shards(context, std::move(shards), 0);
+  proto::HostReport sum;
+  for (const auto& [shard, report] : survey) {
+    if (report.is_ok()) {
+      sum.set_log_cost_bytes(sum.log_cost_bytes() + report->log_cost_bytes());
+      sum.set_unstored_usage_count(sum.unstored_usage_count() + report->unstored_usage_count());
+    }
+  }
+  co_return std::move(sum);
+}
+
+std::string describe_unstored_usage(const proto::HostReport& report) {
+  return report.unstored_usage_count() == 0
+             ? std::string()
+             : fmt::format("it is storing the usage counters of {} volumes",
+                           report.unstored_usage_count());
+}
+
+}  // namespace twinblk
