@@ -30,6 +30,7 @@ struct RootState {
   std::optional<proto::ParentSnapshot> parent;
   std::optional<std::uint64_t> live_bytes;  // See VolumeUsage. Absent until the map is loaded.
   std::uint32_t key_id = 0;                 // Of new writes.
+  Status map_status;  // kRefused while the map cannot be loaded. Reads fail, and commits wait.
 };
 
 struct ChangedRoot {
@@ -51,6 +52,8 @@ class CommittingVolume : public BackendVolume {
   // The following writes belong to a commit that ends at `sequence`. If it is called again before
   // that commit, the caller writes every block of the earlier writes again.
   virtual void begin_commit(Sequence sequence) = 0;
+  // Drops the writes since the last commit, and frees their stripes. No write is outstanding.
+  virtual Future<Status> discard_writes() = 0;
   // Atomically publishes the completed writes (B3), and then `changes`.
   virtual Future<Result<RootState>> commit_writes(Sequence acknowledged_sequence,
                                                   proto::RootChanges changes = {}) = 0;
@@ -67,7 +70,8 @@ class CommittingVolume : public BackendVolume {
   virtual void encrypt_plaintext_stripes(const VolumeKey& key) = 0;
   // As StripeVolume::get_plaintext_bytes(). It reflects every completed commit_writes().
   virtual Future<std::optional<std::uint64_t>> count_plaintext_bytes() = 0;
-  // Completes when the version or the share differs from `known`. Collection commits too.
+  // Completes when the version, the share or map_status differs from `known`. Collection commits
+  // too.
   virtual Future<Result<RootState>> wait_for_change(RootState known) = 0;
   // States that `version` is stored with the volume's trim point, which allows deletions (B7).
   virtual void record_anchor(RootVersion version) = 0;

@@ -20,15 +20,21 @@ inline constexpr std::uint64_t kSnapshotFeature = 1;
 inline constexpr std::uint64_t kLegacyLayerFeature = 2;
 inline constexpr std::uint64_t kParentFeature = 4;
 inline constexpr std::uint64_t kEncryptionFeature = 8;
+inline constexpr std::uint64_t kLossFeature = 16;
 
 // Each key takes about 95 bytes of a root, and may leave one undersized stripe.
 inline constexpr int kMaxRootKeyCount = 48;
 
 inline void set_required_features(proto::Root& root) {
-  root.set_required_features((root.closed_generation_count() > 0 ? kSnapshotFeature : 0) |
-                             (root.has_legacy_layer() ? kLegacyLayerFeature : 0) |
-                             (root.has_parent() ? kParentFeature : 0) |
-                             (root.keys().empty() ? 0 : kEncryptionFeature));
+  root.set_required_features(
+      (root.closed_generation_count() > 0 ? kSnapshotFeature : 0) |
+      (root.has_legacy_layer() ? kLegacyLayerFeature : 0) |
+      (root.has_parent() ? kParentFeature : 0) | (root.keys().empty() ? 0 : kEncryptionFeature) |
+      (root.has_lost_blocks() || root.has_inexact_bitmaps() ? kLossFeature : 0));
+}
+
+inline std::uint64_t get_layer_features(const proto::Root& root) {
+  return root.required_features() & (kLegacyLayerFeature | kParentFeature);
 }
 
 // What a root must show to be current (B5).

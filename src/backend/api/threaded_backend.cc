@@ -92,6 +92,10 @@ class ThreadedCommittingVolume final : public ThreadedVolume<CommittingVolume> {
     get_channel().post([sequence, slot = get_slot()] { (*slot)->begin_commit(sequence); });
   }
 
+  Future<Status> discard_writes() override {
+    return get_channel().call<Status>([slot = get_slot()] { return (*slot)->discard_writes(); });
+  }
+
   Future<Result<RootState>> commit_writes(Sequence acknowledged_sequence,
                                           proto::RootChanges changes) override {
     return get_channel().call<Result<RootState>>(

@@ -119,7 +119,7 @@ class OpenSnapshotReader final : public SnapshotReader {
       }
       auto map =
           std::make_shared<LoadedMap>(loop_, store_, root_register_, options_, std::move(*root));
-      status = co_await load_snapshot_map(map->context);
+      status = co_await load_snapshot_map(map->context, options_.snapshot_id);
       if (status.is_ok()) {
         Result<GenerationSet> generations = list_generations(*map, options_.snapshot_id);
         CO_RETURN_IF_ERROR(generations);

@@ -77,8 +77,8 @@ Future<Result<RootState>> RootAcquisition::acquire_root(Sequence trim_sequence) 
     refusal_ = make_error(ErrorCode::kRefused,
                           "volume {} is refused because its root on the storage nodes is missing "
                           "or rolled back: {}. It recovers by itself when a drive with the current "
-                          "root returns",
-                          name, root.get_status());
+                          "root returns; otherwise `twinblk volume salvage {}` copies what remains",
+                          name, root.get_status(), name);
     co_return refusal_;
   }
   if (!root.is_ok()) {

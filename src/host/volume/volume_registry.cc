@@ -122,6 +122,7 @@ proto::SyncHostRequest VolumeRegistry::create_sync_request() const {
   }
   const HostDirectory& directory = context_.transport.directory;
   std::set<std::string> hosts(directory.get_partners().begin(), directory.get_partners().end());
+  hosts.insert(directory.get_rack_partners().begin(), directory.get_rack_partners().end());
   hosts.insert(context_.identity.host());
   for (const auto& [volume_id, controller] : controllers_) {
     const proto::VolumeRecord& record = controller->get_metadata().get_record();
@@ -145,6 +146,7 @@ void VolumeRegistry::apply_sync_response(const proto::SyncHostResponse& response
     registration_.observe_node(*node);
   }
   directory.set_partners({response.partners().begin(), response.partners().end()});
+  directory.set_rack_partners({response.rack_partners().begin(), response.rack_partners().end()});
   for (const std::uint64_t id : response.deleted_volume_ids()) {
     if (VolumeController* controller = find_controller(VolumeId{id})) {
       controller->get_metadata().mark_deleted();
@@ -153,6 +155,12 @@ void VolumeRegistry::apply_sync_response(const proto::SyncHostResponse& response
   }
   for (const proto::VolumeRecord& record : response.volumes()) {
     apply_record(record);
+  }
+  // A drain waits for the usage counts, which grow without a notification.
+  if (directory.is_draining(context_.identity.host())) {
+    for (const auto& [volume_id, controller] : controllers_) {
+      controller->get_metadata().notify_changed();
+    }
   }
 }
 
@@ -265,6 +273,9 @@ VolumeRegistry::Reply<proto::HostReport> VolumeRegistry::handle_request(
   for (const auto& [volume_id, controller] : controllers_) {
     if (controller->is_active() && (selected_id == VolumeId{0} || selected_id == volume_id)) {
       *report.add_volumes() = controller->create_report();
+    }
+    if (has_unstored_usage(controller->get_metadata())) {
+      report.set_unstored_usage_count(report.unstored_usage_count() + 1);
     }
   }
   co_return response;

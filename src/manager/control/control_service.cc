@@ -96,6 +96,10 @@ proto::SyncHostResponse make_sync_response(MetadataCache& cache, const proto::No
     response.add_partners(partner);
     node_names.insert(partner);
   }
+  for (const std::string& partner : cache.select_rack_partners(host)) {
+    response.add_rack_partners(partner);
+    node_names.insert(partner);
+  }
   for (const auto& entry : request.known_node_revisions()) {
     node_names.insert(entry.first);
   }
@@ -257,6 +261,9 @@ Future<Result<proto::ListSnapshotExportsResponse>> ControlService::list_snapshot
   const auto exports = list_active_exports(context_, request.name());
   proto::ListSnapshotExportsResponse response;
   response.mutable_exports()->Add(exports.begin(), exports.end());
+  for (std::string& name : list_unreadable_exports(context_, request.name())) {
+    response.add_unreadable_names(std::move(name));
+  }
   co_return std::move(response);
 }
 

@@ -84,6 +84,8 @@ class ActiveController final : public GroupController {
 
   const GroupTable& get_table() const override { return store_.get_table(); }
 
+  Future<Status> read_current_table() override { return store_.read_current_table(); }
+
   bool is_ready() const override {
     return !get_table().list_root_groups().empty() &&
            !get_table().list_unit_groups(kReplicatedCode).empty();

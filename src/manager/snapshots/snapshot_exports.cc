@@ -39,11 +39,21 @@ Future<Result<ExportRecord>> insert_export(Operation& operation, ExportRecord re
   const auto volume = co_await context.records.read_volume(record.snapshot().volume_id());
   CO_RETURN_IF_ERROR(volume);
   CO_RETURN_IF_ERROR(validate_creating_command(operation, *volume));
+  const std::string host_key = make_node_key(record.host());
+  const auto host = co_await context.records.read_record<proto::NodeRecord>(host_key);
+  CO_RETURN_IF_ERROR(host);
+  if (host->is_draining()) {
+    co_return make_error(
+        ErrorCode::kFailedPrecondition,
+        "host {0} is draining; choose another host or run `twinblk node undrain {0}`",
+        record.host());
+  }
   // No volume id has the highest bit.
   record.set_id(context.loop.generate_random() | (std::uint64_t{1} << 63));
   record.set_command_id(operation.get_command_id());
   record.set_is_encrypted(volume->master_key_id() != 0);
   Transaction transaction{.comparisons = {{make_volume_key(volume->id()), volume->revision()}}};
+  transaction.comparisons.push_back({host_key, host->revision()});
   operation.add_fence_comparison(transaction);
   add_conditional_write(transaction,
                         make_snapshot_export_key(record.host(), get_export_name(record)), record);
@@ -184,6 +194,20 @@ std::vector<ExportRecord> list_active_exports(const ManagerContext& context,
     return record.state() != ExportRecord::ACTIVE || volume == nullptr || is_unverified(*volume);
   });
   return records;
+}
+
+std::vector<std::string> list_unreadable_exports(const ManagerContext& context,
+                                                 const std::string& host) {
+  const std::string prefix = make_snapshot_export_key(host, "");
+  std::vector<std::string> names;
+  for (const KeyValue& entry : context.store.get_replica().list_entries(prefix)) {
+    if (const Result<ExportRecord> record = parse_record<ExportRecord>(entry);
+        !record.is_ok() || context.cache.get_unreadable_keys().contains(
+                               make_volume_key(record->snapshot().volume_id()))) {
+      names.push_back(entry.key.substr(prefix.size()));
+    }
+  }
+  return names;
 }
 
 std::string make_ended_export_key(const ExportRecord& record) {

@@ -64,6 +64,9 @@ class MetadataCache {
   const std::vector<std::string>& select_partners(const proto::NodeRecord& host) {
     return records_.partner_selector.select_partners(host.name(), host.rack());
   }
+  const std::vector<std::string>& select_rack_partners(const proto::NodeRecord& host) {
+    return records_.partner_selector.select_rack_partners(host.name(), host.rack());
+  }
 
   std::vector<proto::NodeRecord> list_storage_nodes() const;
   const ReplicaNodeConfiguration& get_replica_nodes();

@@ -49,7 +49,9 @@ std::size_t count_root_leases(const MetadataCache& cache, const std::string& hos
         const proto::VolumeRecord& volume = *cache.find_volume(volume_id);
         const bool is_copying =
             needs_flattening(volume) && volume.deletion_phase() != proto::VolumeRecord::HIDDEN;
+        // The lease of a refused volume does no work, and lasts as long as the refusal.
         return volume.lease().host() == host && volume.attachment().host() != host &&
+               volume.refusal().empty() &&
                (!is_copying || max_lease_count == kMaxLeaseCountForFlattening);
       }));
 }

@@ -3,8 +3,10 @@
 #include <algorithm>
 
 #include "backend/root/root_client.h"
+#include "backend/volume/map_loader.h"
 #include "base/probe.h"
 #include "manager/images/clone_creation.h"
+#include "manager/images/snapshot_access.h"
 #include "manager/volumes/attachment.h"
 #include "manager/volumes/root_changes.h"
 #include "manager/volumes/salvage_scan.h"
@@ -45,18 +47,25 @@ Status check_existing_target(const Operation& operation, const proto::VolumeReco
   return {};
 }
 
-// A root waits for its drives for as long as it takes, so this names the cause instead.
+std::unique_ptr<stripe::RootRegister> open_root_register(ManagerContext& context,
+                                                         const proto::VolumeRecord& source) {
+  return stripe::create_root_register(context.loop, context.rpc_client,
+                                      context.volume_roots->get_groups(), VolumeId{source.id()},
+                                      stripe::GroupId{source.root_group_id()});
+}
+
+// A root waits for its drives for as long as it takes, so this names the cause instead. It fails
+// with kRefused if the replicas answer without the root.
 Future<Result<proto::Root>> read_source_root(Operation& operation,
                                              const proto::VolumeRecord& source) {
   ManagerContext& context = operation.context;
-  const auto root_register = stripe::create_root_register(
-      context.loop, context.rpc_client, context.volume_roots->get_groups(), VolumeId{source.id()},
-      stripe::GroupId{source.root_group_id()});
+  const auto root_register = open_root_register(context, source);
   Result<proto::Root> root =
       co_await limit_duration(context.loop, kRootTimeout, root_register->read_root());
   if (!root.is_ok()) {
+    const bool is_missing = root.get_status().get_code() == ErrorCode::kRefused;
     co_return make_error(
-        ErrorCode::kFailedPrecondition,
+        is_missing ? ErrorCode::kRefused : ErrorCode::kFailedPrecondition,
         "cannot read the root of volume {} in group {:x}: {}. If `twinblk status` shows a storage "
         "node that is down or lacks its device, restore it and repeat the salvage",
         source.name(), source.root_group_id(), root.get_status().get_message());
@@ -64,23 +73,33 @@ Future<Result<proto::Root>> read_source_root(Operation& operation,
   co_return std::move(root);
 }
 
-Future<Status> prepare_source(Operation& operation, const proto::VolumeRecord& source) {
-  const VolumeHealth health = co_await check_volume_health(operation.context, source);
-  if (health.is_refused) {
-    // A root lease waits until the refusal has lasted.
-    operation.first_refusal_time =
-        operation.first_refusal_time.value_or(operation.context.loop.get_time());
-    co_return Status();
-  }
-  if (health.has_partial_view) {
-    co_return make_error(ErrorCode::kFailedPrecondition, "volume {} may be intact: {}",
-                         source.name(), health.problem);
-  }
+Future<Result<bool>> check_map_is_lost(Operation& operation, const proto::VolumeRecord& source,
+                                       proto::Root root) {
+  ManagerContext& context = operation.context;
+  operation.pending_step =
+      fmt::format("the storage nodes have not returned the map of volume {}", source.name());
+  SnapshotAccess& access = context.volume_roots->get_snapshot_access();
+  const stripe::VolumeOptions options{.volume_id = VolumeId{source.id()}, .memory = access.memory};
+  co_await context.volume_roots->get_groups().read_current_groups();
+  const auto store = access.stripe_client.open_store(options.volume_id, Epoch{0});
+  const auto root_register = open_root_register(context, source);
+  co_return co_await stripe::check_map_is_lost(context.loop, *store, *root_register, options,
+                                               std::move(root));
+}
+
+struct SourceState {
+  std::optional<proto::Root> root;  // Absent if it is lost.
+  // No lease holder can add the snapshot that a clone needs.
+  bool needs_full_copy = false;
+};
+
+Future<Status> destage_intact_log(Operation& operation, const proto::VolumeRecord& source,
+                                  bool has_lost_blocks) {
   const auto cluster = co_await operation.context.records.read_record<proto::ClusterRecord>(
       std::string(kClusterKey));
   CO_RETURN_IF_ERROR(cluster);
   // After an accepted loss, any volume may have lost blocks, or inherit them.
-  if (cluster->abandon_count() == 0) {
+  if (cluster->abandon_count() == 0 && !has_lost_blocks) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "volume {} is not refused, and a salvaged copy would lack its recent "
                          "writes; attach it and copy it with an NBD client instead",
@@ -93,14 +112,51 @@ Future<Status> prepare_source(Operation& operation, const proto::VolumeRecord& s
   co_return destaged.get_status();
 }
 
-Future<Result<NamedVolume>> create_target(Operation& operation,
-                                          const admin::v1::SalvageVolumeRequest& request,
-                                          const proto::VolumeRecord& source) {
+Future<Result<SourceState>> prepare_source(Operation& operation,
+                                           const proto::VolumeRecord& source) {
+  const VolumeHealth health = co_await check_volume_health(operation.context, source);
+  if (health.is_refused) {
+    // A root lease waits until the refusal has lasted.
+    operation.first_refusal_time =
+        operation.first_refusal_time.value_or(operation.context.loop.get_time());
+  } else if (health.has_partial_view) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "volume {} may be intact: {}",
+                         source.name(), health.problem);
+  }
   if (source.root_commit_number() == 0) {
     co_return make_error(ErrorCode::kTimeout, "volume {} has no root yet", source.name());
   }
   const Result<proto::Root> root = co_await read_source_root(operation, source);
+  if (root.get_status().get_code() == ErrorCode::kRefused) {
+    co_return SourceState{.needs_full_copy = true};
+  }
   CO_RETURN_IF_ERROR(root);
+  SourceState state{.root = *root};
+  // A holder that has the whole map in memory replaces the lost part at its next checkpoint.
+  if (!health.holder_report.is_serving() || !health.holder_report.problem().empty()) {
+    const Result<bool> is_map_lost = co_await check_map_is_lost(operation, source, *root);
+    CO_RETURN_IF_ERROR(is_map_lost);
+    state.needs_full_copy = *is_map_lost;
+  }
+  if (!state.needs_full_copy && !health.is_refused) {
+    const Status status = co_await destage_intact_log(operation, source, root->has_lost_blocks());
+    CO_RETURN_IF_ERROR(status);
+  }
+  co_return std::move(state);
+}
+
+WrappedKeys list_source_keys(const proto::VolumeRecord& source, const SourceState& state) {
+  WrappedKeys keys = state.root ? state.root->keys() : WrappedKeys();
+  if (!state.root && source.has_log_key()) {
+    *keys.Add() = source.log_key();
+  }
+  return keys;
+}
+
+Future<Result<NamedVolume>> create_target(Operation& operation,
+                                          const admin::v1::SalvageVolumeRequest& request,
+                                          const proto::VolumeRecord& source,
+                                          const SourceState& state) {
   NamedVolume target;
   target.name.mutable_salvage()->set_source_name(source.name());
   target.name.mutable_salvage()->set_source_volume_id(source.id());
@@ -111,7 +167,14 @@ Future<Result<NamedVolume>> create_target(Operation& operation,
   record.set_paid_iops(source.paid_iops());
   record.set_weight(source.weight());
   record.set_limit_iops(source.limit_iops());
-  *record.mutable_parent() = make_parent(source, /*snapshot_id=*/0, source.size_bytes());
+  target.name.mutable_salvage()->set_is_full_copy(state.needs_full_copy);
+  if (!state.needs_full_copy) {
+    *record.mutable_parent() = make_parent(source, /*snapshot_id=*/0, source.size_bytes());
+  } else if (!list_source_keys(source, state).empty()) {
+    const Result<std::uint64_t> master_key_id = co_await select_master_key(operation.context);
+    CO_RETURN_IF_ERROR(master_key_id);
+    record.set_master_key_id(*master_key_id);
+  }
   CO_RETURN_IF_ERROR(assign_root_group(operation, record));
   Transaction conditions;
   co_return co_await insert_volume(operation, std::move(target), std::move(conditions));
@@ -133,8 +196,20 @@ Future<Status> take_snapshot(Operation& operation, NamedVolume& target) {
   co_return Status();
 }
 
-// Accepts another command's target only if it has the source's current contents. Otherwise it
-// deletes an incomplete one, and asks for another attempt.
+// Deletes an incomplete target, and asks for another attempt.
+Future<Status> reject_target(Operation& operation, const proto::VolumeRecord& source,
+                             const NamedVolume& target) {
+  if (target.name.salvage().is_complete()) {
+    co_return make_outdated_target_error(source, target.get_record().name(),
+                                         "differs from what the backend holds now");
+  }
+  COUNT_PROBE("manager.salvage_restarted");
+  const Status status = co_await delete_volume_record(operation, target.get_record());
+  CO_RETURN_IF_ERROR(status);
+  co_return Status(ErrorCode::kConflict, "the source has changed, so the salvage starts again");
+}
+
+// Accepts another command's target only if it has the source's current contents.
 Future<Status> adopt_target(Operation& operation, const proto::VolumeRecord& source,
                             const NamedVolume& target) {
   const Result<proto::Root> root = co_await read_source_root(operation, source);
@@ -144,14 +219,7 @@ Future<Status> adopt_target(Operation& operation, const proto::VolumeRecord& sou
       target.name.salvage().source_sequence() == root->destaged_sequence()) {
     co_return Status();
   }
-  if (target.name.salvage().is_complete()) {
-    co_return make_outdated_target_error(source, target.get_record().name(),
-                                         "differs from what the backend holds now");
-  }
-  COUNT_PROBE("manager.salvage_restarted");
-  const Status status = co_await delete_volume_record(operation, target.get_record());
-  CO_RETURN_IF_ERROR(status);
-  co_return Status(ErrorCode::kConflict, "the source has changed, so the salvage starts again");
+  co_return co_await reject_target(operation, source, target);
 }
 
 Future<Status> complete_target(Operation& operation, const proto::VolumeRecord& source,
@@ -170,7 +238,84 @@ Future<Status> complete_target(Operation& operation, const proto::VolumeRecord& 
   if (is_complete) {
     co_return Status();
   }
+  // The scan would take every block for unreadable.
+  const Result<proto::Root> root = co_await read_source_root(operation, source);
+  CO_RETURN_IF_ERROR(root);
+  const Result<bool> is_map_lost = co_await check_map_is_lost(operation, source, *root);
+  CO_RETURN_IF_ERROR(is_map_lost);
+  if (*is_map_lost) {
+    co_return make_error(ErrorCode::kTimeout, "volume {} has no complete checkpoint",
+                         source.name());
+  }
   co_return co_await replace_unreadable_blocks(operation, target);
+}
+
+Future<Status> load_source_log(const proto::VolumeRecord& source, const SourceState& state,
+                               SalvagedLog& log) {
+  const Sequence destaged{state.root ? state.root->destaged_sequence() : 0};
+  const Status status = co_await log.load_index(destaged);
+  CO_RETURN_IF_ERROR(status);
+  if (!state.root && log.list_ranges(stripe::kAllBlocks).empty()) {
+    co_return make_error(
+        ErrorCode::kFailedPrecondition,
+        "cannot read the root of volume {} in group {:x}, and no reachable log has "
+        "a write of it, so nothing can be salvaged unless a drive returns with the "
+        "root",
+        source.name(), source.root_group_id());
+  }
+  co_return Status();
+}
+
+Future<Status> complete_full_copy(Operation& operation, const proto::VolumeRecord& source,
+                                  const SourceState& state, SalvagedLog& log, NamedVolume& target) {
+  proto::Salvage& salvage = *target.name.mutable_salvage();
+  const std::uint64_t sequence = to_integer(log.get_last_sequence());
+  if (salvage.has_source_sequence() && salvage.source_sequence() != sequence) {
+    co_return co_await reject_target(operation, source, target);
+  }
+  if (salvage.is_complete()) {
+    co_return Status();
+  }
+  salvage.set_source_sequence(sequence);
+  salvage.set_has_outdated_blocks(state.root || log.has_gap());
+  RemainingContents contents{.log = log,
+                             .keys = list_source_keys(source, state),
+                             .block_count = divide_rounding_up(source.size_bytes(), kBlockSize)};
+  if (!contents.keys.empty() && operation.context.master_keys == nullptr) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "volume {} is encrypted, but manager {} has no master key", source.name(),
+                         operation.context.node_name);
+  }
+  if (state.root) {
+    contents.stripes = {VolumeId{source.id()}, source.root_group_id(), kRemainingStateId};
+  }
+  const Status status = co_await complete_root_creation(operation, target.view);
+  CO_RETURN_IF_ERROR(status);
+  co_return co_await copy_remaining_blocks(operation, target, std::move(contents));
+}
+
+// `target` is kNotFound if it does not exist yet.
+Future<Status> salvage_into_target(Operation& operation,
+                                   const admin::v1::SalvageVolumeRequest& request,
+                                   const proto::VolumeRecord& source, Result<NamedVolume>& target) {
+  const Result<SourceState> state = co_await prepare_source(operation, source);
+  CO_RETURN_IF_ERROR(state);
+  SalvagedLog log(operation.context, source);
+  if (state->needs_full_copy) {
+    const Status status = co_await load_source_log(source, *state, log);
+    CO_RETURN_IF_ERROR(status);
+  }
+  if (!target.is_ok()) {
+    target = co_await create_target(operation, request, source, *state);
+    CO_RETURN_IF_ERROR(target);
+  }
+  if (target->name.salvage().is_full_copy() != state->needs_full_copy) {
+    co_return co_await reject_target(operation, source, *target);
+  }
+  Future<Status> completion = state->needs_full_copy
+                                  ? complete_full_copy(operation, source, *state, log, *target)
+                                  : complete_target(operation, source, *target);
+  co_return co_await completion;
 }
 
 }  // namespace
@@ -188,13 +333,8 @@ Future<Result<admin::v1::Volume>> try_salvage_volume(
   }
   if (is_new || !target->name.salvage().is_complete() ||
       target->name.salvage().command_id() != operation.get_command_id()) {
-    Status status = co_await prepare_source(operation, source->get_record());
-    CO_RETURN_IF_ERROR(status);
-    if (is_new) {
-      target = co_await create_target(operation, request, source->get_record());
-    }
-    CO_RETURN_IF_ERROR(target);
-    status = co_await complete_target(operation, source->get_record(), *target);
+    const Status status =
+        co_await salvage_into_target(operation, request, source->get_record(), target);
     CO_RETURN_IF_ERROR(status);
   }
   admin::v1::Volume volume = describe_volume(target->name, target->get_record());

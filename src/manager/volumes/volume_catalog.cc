@@ -264,6 +264,7 @@ admin::v1::Volume describe_volume(const proto::NameRecord& name,
   volume.set_image(record.image().name());
   volume.set_parent_snapshot(record.parent_name());
   volume.set_salvaged_from(name.salvage().source_name());
+  volume.set_has_outdated_blocks(name.salvage().has_outdated_blocks());
   volume.set_unreadable_bytes(name.salvage().unreadable_block_count() * kBlockSize);
   if (!record.refusal().empty()) {
     volume.set_state("refused");

@@ -45,6 +45,20 @@ Future<> delete_retired_stripes(VolumeContext& context) {
   }
 }
 
+Future<> delete_uncommitted_stripes(VolumeContext& context, std::unique_ptr<StripeBatch> batch) {
+  RetiredStripes entry{.min_read_generation = ++context.read_generation};
+  co_await batch->wait_for_writes();
+  // An earlier read may still use the buffer of an open stripe.
+  while (!allows_deletion(context, entry.version, entry.min_read_generation)) {
+    co_await context.changed.wait();
+  }
+  entry.stripes = batch->get_written_stripes();
+  if (!entry.stripes.empty()) {
+    context.retired.push_back(std::move(entry));
+    context.changed.notify_all();
+  }
+}
+
 Future<> publish_anchored_checkpoints(VolumeContext& context) {
   while (context.failure.is_ok()) {
     std::size_t count = count_anchored_checkpoints(context);

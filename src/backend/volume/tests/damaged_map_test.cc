@@ -1,0 +1,220 @@
+// A lost page of the map costs only the blocks that nothing else locates.
+
+#include <gmock/gmock.h>
+
+#include "backend/api/layered_volume.h"
+#include "backend/volume/tests/snapshot_fixture.h"
+
+namespace twinblk::stripe {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+
+class DamagedMapTest : public SnapshotTest {
+ protected:
+  using Page = std::pair<FakeStripe*, std::uint32_t>;
+
+  void SetUp() override { open_volume(); }
+
+  // Returns the newest page that `decode_page` accepts.
+  template <typename Decoder>
+  Page find_map_page(Decoder decode_page) {
+    for (auto next = storage.stripes.rbegin(); next != storage.stripes.rend(); ++next) {
+      for (std::uint32_t page = 0; page < next->second.pages.size(); ++page) {
+        if (const auto items = decode_page(next->second.pages[page].bytes.get_bytes());
+            items.is_ok() && !items->empty()) {
+          return {&next->second, page};
+        }
+      }
+    }
+    return {nullptr, 0};
+  }
+
+  static void lose_page(Page page) {
+    ASSERT_NE(page.first, nullptr);
+    page.first->unreadable_pages.insert(page.second);
+  }
+  void lose_last_record() {
+    storage.erase_stripe(decode_stripe_id(storage.root->last_commit().id()));
+  }
+
+  // Leaves one dead page in a stripe of each of the first two leaves.
+  void write_stripes_with_dead_pages() {
+    write_blocks({0, 4000}, 10);
+    write_blocks({5, 1}, 11);
+    write_blocks({3000, 1}, 11);
+    release_volume();
+    holder.reset();
+  }
+
+  // The snapshot 1 and the value 10 are in the checkpoint. The value 11 is in the last record.
+  void write_checkpoint_and_record() {
+    write_blocks({0, 100}, 10);
+    take_snapshot(1);
+    release_volume();
+    write_blocks({50, 10}, 11);
+  }
+
+  ErrorCode get_read_error(std::uint64_t block) {
+    return run_operation(get_volume().read({block, 1})).get_status().get_code();
+  }
+
+  // More commits than may wait for a checkpoint.
+  void expect_progress(std::uint64_t first_block) {
+    for (std::uint64_t index = 0; index < 100; ++index) {
+      stage_blocks({first_block + index, 1}, 20);
+      const Future<Result<CommitState>> commit = start_commit();
+      ASSERT_TRUE(simulator.run_until([&] { return commit.is_ready(); }, std::chrono::minutes(1)));
+    }
+  }
+};
+
+TEST_F(DamagedMapTest, LostBitmapPageIsRebuiltFromTheLeaves) {
+  write_stripes_with_dead_pages();
+  ASSERT_NO_FATAL_FAILURE(lose_page(find_map_page(decode_bitmap_page)));
+  open_volume();
+  ASSERT_NO_FATAL_FAILURE(expect_progress(6));
+  release_volume();
+  EXPECT_THAT(read_values({4, 3}), ElementsAre(10, 11, 20));
+  EXPECT_EQ(verify_volume().usage.live_bytes, 4000 * kBlockSize);
+}
+
+// B6. The relocation of the dead page would give block 5 its former contents.
+TEST_F(DamagedMapTest, StripeIsNotCollectedWhileItsBitmapAndALeafAreLost) {
+  write_stripes_with_dead_pages();
+  const Page leaf = find_first_leaf();
+  ASSERT_NO_FATAL_FAILURE(lose_page(find_map_page(decode_bitmap_page)));
+  ASSERT_NO_FATAL_FAILURE(lose_page(leaf));
+  for (int count = 0; count < 2; ++count) {
+    crash_and_reopen();
+    ASSERT_NO_FATAL_FAILURE(expect_progress(6));
+    for (std::uint64_t block = 200; block < 4000; block += 64) {
+      stage_blocks({block, 48}, 21);
+    }
+    commit_extents();
+    release_volume();
+    EXPECT_EQ(get_read_error(5), ErrorCode::kCorruption);
+  }
+  leaf.first->unreadable_pages.erase(leaf.second);
+  crash_and_reopen();
+  write_blocks({3999, 1}, 22);
+  release_volume();
+  EXPECT_THAT(read_values({4, 3}), ElementsAre(10, 11, 20));
+  verify_volume();
+}
+
+TEST_F(DamagedMapTest, LostIndexPageFailsOnlyItsBlocksAndIsUsedWhenItReturns) {
+  write_blocks({0, 4000}, 10);
+  release_volume();
+  write_blocks({10, 1}, 11);
+  holder.reset();
+  const Page page = find_map_page(decode_index_page);
+  ASSERT_NO_FATAL_FAILURE(lose_page(page));
+  open_volume();
+  ASSERT_EQ(get_read_error(10), ErrorCode::kOk);
+  for (std::uint64_t snapshot_id = 1; snapshot_id <= 2; ++snapshot_id) {
+    ASSERT_NO_FATAL_FAILURE(expect_progress(100 * snapshot_id));
+    take_snapshot(snapshot_id);
+    release_volume();
+    sweep_stripes();
+    crash_and_reopen();
+  }
+  EXPECT_EQ(get_read_error(2000), ErrorCode::kCorruption);
+  EXPECT_EQ(read_value(10), 11U);
+  EXPECT_THAT(read_values({100, 200}), Each(20));
+  EXPECT_THAT(read_snapshot(1, {100, 100}), Each(20));
+
+  page.first->unreadable_pages.clear();
+  finish_background_work();
+  EXPECT_EQ(get_volume().get_failure().get_code(), ErrorCode::kFenced);
+  crash_and_reopen();
+  release_volume();
+  EXPECT_THAT(read_values({9, 2}), ElementsAre(10, 11));
+  EXPECT_THAT(read_snapshot(1, {199, 2}), ElementsAre(20, 10));
+  verify_volume();
+}
+
+TEST_F(DamagedMapTest, LostRecordSparesOnlyTheSnapshotsOfTheCheckpoint) {
+  write_checkpoint_and_record();
+  const StripeId record_id = decode_stripe_id(storage.root->last_commit().id());
+  take_snapshot(2);
+  holder.reset();
+  storage.erase_stripe(record_id);
+  ASSERT_TRUE(open_reader(1).is_ok());
+  EXPECT_THAT(read_snapshot(1, {0, 100}), Each(10));
+  EXPECT_EQ(open_reader(2).get_status().get_code(), ErrorCode::kCorruption);
+}
+
+// The snapshot would otherwise read zeroes in place of its flattened blocks.
+TEST_F(DamagedMapTest, SnapshotIsUnreadableIfALostRecordMayHaveReplacedItsParent) {
+  holder.reset();
+  set_parent(200);
+  open_volume();
+  take_snapshot(1);
+  release_volume();
+  ASSERT_TRUE(run_operation(get_volume().commit_base_extents({create_extent({0, 8}, 9)})).is_ok());
+  proto::RootChanges removal;
+  removal.set_removes_parent(true);
+  commit_changes(removal);
+  holder.reset();
+  lose_last_record();
+  EXPECT_EQ(open_reader(1).get_status().get_code(), ErrorCode::kCorruption);
+}
+
+TEST_F(DamagedMapTest, RemainingStateHasTheCheckpointAndTheRecordsAfterALostOne) {
+  write_checkpoint_and_record();
+  const StripeId record_id = decode_stripe_id(storage.root->last_commit().id());
+  write_blocks({51, 1}, 12);
+  holder.reset();
+  storage.erase_stripe(record_id);
+  EXPECT_THAT(read_snapshot(kRemainingStateId, {49, 3}), ElementsAre(10, 10, 12));
+  open_volume();
+  finish_background_work();
+  EXPECT_FALSE(get_volume().get_map_status().is_ok());
+}
+
+TEST_F(DamagedMapTest, RemainingStateFailsTheBlocksOfALostCheckpoint) {
+  write_checkpoint_and_record();
+  holder.reset();
+  storage.erase_stripe(decode_stripe_id(storage.root->checkpoint().id()));
+  const std::unique_ptr<SnapshotReader> reader = *open_reader(kRemainingStateId);
+  EXPECT_THAT(read_through(*reader, {50, 10}), Each(11));
+  EXPECT_EQ(run_operation(reader->read({49, 1})).get_status().get_code(), ErrorCode::kCorruption);
+}
+
+TEST_F(DamagedMapTest, LostExtentFailsItsReadsInEveryStateThatSeesIt) {
+  write_blocks({0, 8}, 10);
+  take_snapshot(1);
+  stage_extents({Extent{.range = {2, 2}, .is_lost = true}});
+  take_snapshot(2);
+  write_blocks({3, 1}, 11);
+  for (int count = 0; count < 2; ++count) {
+    crash_and_reopen();
+    EXPECT_EQ(get_read_error(2), ErrorCode::kCorruption);
+    EXPECT_THAT(read_values({3, 2}), ElementsAre(11, 10));
+    EXPECT_THAT(read_snapshot(1, {0, 8}), Each(10));
+    const std::unique_ptr<SnapshotReader> reader = *open_reader(2);
+    EXPECT_EQ(run_operation(reader->read({3, 1})).get_status().get_code(), ErrorCode::kCorruption);
+    EXPECT_THAT(run_operation(get_volume().find_written_ranges({0, 8}))->allocated,
+                ElementsAre(BlockRange{0, 8}));
+    EXPECT_EQ(run_checker()->lost_block_count, 2U);
+    release_volume();
+  }
+}
+
+TEST_F(DamagedMapTest, DiscardedExtentsLeaveNoStripeAndNoEntry) {
+  write_blocks({0, 8}, 10);
+  release_volume();
+  const std::uint64_t raw_bytes = storage.raw_bytes;
+  stage_blocks({0, 500}, 11);
+  run_operation(get_volume().discard_staged_extents());
+  finish_background_work();
+  EXPECT_EQ(storage.raw_bytes, raw_bytes);
+  write_blocks({7, 1}, 12);
+  EXPECT_THAT(read_values({6, 3}), ElementsAre(10, 12, kUnwrittenValue));
+  verify_volume();
+}
+
+}  // namespace
+}  // namespace twinblk::stripe

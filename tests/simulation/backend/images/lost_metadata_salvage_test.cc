@@ -1,0 +1,140 @@
+// A salvage returns what the log and the stripes hold of a volume whose map or root is lost.
+
+#include "backend/root/root_client.h"
+#include "clone_fixture.h"
+
+namespace twinblk {
+namespace {
+
+using testing::HasSubstr;
+
+class LostMetadataSalvageTest : public CloneFixture {
+ protected:
+  LostMetadataSalvageTest() {
+    options.host_count = 6;
+    options.storage_count = 3;
+    options.scrub_interval = 1h;
+  }
+
+  proto::VolumeRecord read_source() {
+    const std::vector<proto::VolumeRecord> records = read_volume_records(*cluster);
+    return *std::ranges::find_if(records, [](const proto::VolumeRecord& record) {
+      return record.name() == "source" && !is_hidden(record);
+    });
+  }
+
+  Result<admin::v1::Volume> salvage_volume() {
+    auto request = make_request<admin::v1::SalvageVolumeRequest>("source");
+    request.set_target_name("copy");
+    return run_command(&Manager::salvage_volume, request);
+  }
+
+  void restart_owner() {
+    cluster->crash_node(cluster->get_node("host0"), CrashMode::kProcessKill);
+    cluster->start_node(cluster->get_node("host0"));
+  }
+
+  void corrupt_last_commit_record() {
+    ScriptedFixture::Observer observer(*cluster);
+    const auto root_register = observer.reader.open_root(read_source());
+    const proto::Root root = *simulator.run_until_ready(root_register->read_root());
+    ASSERT_TRUE(root.has_last_commit());
+    for (const SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+      SimulatedDevice& device = *node->devices.front();
+      for (const std::uint64_t page : device.get_written_blocks()) {
+        if (compute_block_checksum(
+                device.get_contents(page * kBlockSize, kBlockSize).get_bytes()) ==
+            root.last_commit().last_page_checksum()) {
+          device.corrupt_bytes(page * kBlockSize, 512);
+        }
+      }
+    }
+  }
+
+  void destroy_storage() {
+    admin::v1::AbandonStorageRequest request;
+    request.set_accept_data_loss(true);
+    for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+      cluster->wipe_node(*node);
+      cluster->start_node(*node);
+      request.add_node_names(node->name);
+    }
+    simulator.run_for(10s);
+    require_success(simulator
+                        .run_until_ready(cluster->call_manager_with_retries(
+                            &Manager::abandon_storage, request, kTimeout))
+                        .get_status());
+  }
+};
+
+TEST_F(LostMetadataSalvageTest, LostRecordRefusesTheVolumeAndItsCopyHasTheCheckpointAndTheLog) {
+  start_cluster({0, 64});
+  create_image("base");
+  delete_volume("source");
+  attach_new_clone("source", "base", "host0");
+  write_blocks("source", {10, 4}, 2);
+  apply_command(&Manager::detach_volume, "source");
+  simulator.run_for(10s);
+  attach_volume("source", "host0");
+  simulator.run_for(1s);
+  write_blocks("source", {11, 1}, 3);
+  apply_command(&Manager::destage_volume, "source");
+  write_blocks("source", {12, 1}, 4);
+  write_blocks("source", {13, 2}, 0);
+  ASSERT_NO_FATAL_FAILURE(corrupt_last_commit_record());
+  restart_owner();
+  simulator.run_for(20s);
+  const admin::v1::Volume source = apply_command(&Manager::show_volume, "source");
+  EXPECT_EQ(source.state(), "refused");
+  EXPECT_THAT(source.problem(), HasSubstr("volume salvage source"));
+
+  for (int count = 0; count < 2; ++count) {
+    const Result<admin::v1::Volume> copy = salvage_volume();
+    ASSERT_OK(copy.get_status());
+    EXPECT_TRUE(copy->has_outdated_blocks());
+    EXPECT_EQ(copy->unreadable_bytes(), 0);
+  }
+  delete_volume("source");
+  attach_volume("copy", "host1");
+  EXPECT_EQ(read_blocks("copy", {0, 10}), 1);
+  EXPECT_EQ(read_blocks("copy", {10, 2}), 2);
+  EXPECT_EQ(read_blocks("copy", {12, 1}), 4);
+  EXPECT_EQ(read_blocks("copy", {13, 2}), 0);
+  EXPECT_EQ(read_blocks("copy", {15, 49}), 1);
+}
+
+TEST_F(LostMetadataSalvageTest, CopyHasTheEncryptedLogOfADestroyedRoot) {
+  start_cluster({0, 64});
+  apply_command(&Manager::destage_volume, "source");
+  write_blocks("source", {10, 4}, 2);
+  write_blocks("source", {12, 1}, 3);
+  write_blocks("source", {3000, 2}, 0);
+  simulator.run_for(2s);
+  destroy_storage();
+  restart_owner();
+  const Result<admin::v1::Volume> copy = salvage_volume();
+  ASSERT_OK(copy.get_status());
+  EXPECT_FALSE(copy->has_outdated_blocks());
+  EXPECT_EQ(copy->unreadable_bytes(), 16 * kMiB - 6 * kBlockSize);
+  ASSERT_EQ(copy->unreadable_ranges_size(), 3);
+  EXPECT_EQ(copy->unreadable_ranges(1).offset_bytes(), 14 * kBlockSize);
+  attach_volume("copy", "host1");
+  EXPECT_EQ(read_blocks("copy", {10, 2}), 2);
+  EXPECT_EQ(read_blocks("copy", {12, 1}), 3);
+}
+
+TEST_F(LostMetadataSalvageTest, RootLeaseOfARefusedVolumeBlocksNoDrain) {
+  start_cluster({0, 64});
+  const std::vector<SimulatedNode*> lost_hosts = lose_both_copies("source");
+  ASSERT_OK(salvage_volume().get_status());
+  const auto drain = make_request<admin::v1::DrainNodeRequest>(read_source().lease().host());
+  ASSERT_OK(run_command(&Manager::drain_node, drain).get_status());
+  for (SimulatedNode* host : lost_hosts) {
+    cluster->start_node(*host);
+  }
+  simulator.run_for(10s);
+  EXPECT_EQ(read_blocks("source", {0, 64}), 1);
+}
+
+}  // namespace
+}  // namespace twinblk
