@@ -31,6 +31,9 @@ class HeldVolume final : public CommittingVolume {
     CO_RETURN_IF_ERROR(volume);
     volume_ = *std::move(volume);
     layers_.emplace(*volume_, clients_.legacy_client);
+    if (rate_) {
+      layers_->set_rate(*rate_);
+    }
     co_return make_root_state();
   }
 
@@ -58,6 +61,13 @@ class HeldVolume final : public CommittingVolume {
     has_staged_extents_ = true;
     store_->get_pacer().record_destage(extents);
     return volume_->stage_extents(commit_sequence_, std::move(extents));
+  }
+
+  Future<Status> discard_writes() override {
+    co_await volume_->discard_staged_extents();
+    has_staged_extents_ = false;
+    staging_ended_.notify_all();
+    co_return volume_->get_failure();
   }
 
   Future<Result<RootState>> commit_writes(Sequence acknowledged_sequence,
@@ -103,7 +113,8 @@ class HeldVolume final : public CommittingVolume {
       CO_RETURN_IF_ERROR(volume_->get_failure());
       volume_->set_closed_groups(clients_.groups.list_closed_groups());
       const RootState state = make_root_state();
-      if (state.version != known.version || state.host_share_bytes != known.host_share_bytes) {
+      if (state.version != known.version || state.host_share_bytes != known.host_share_bytes ||
+          state.map_status.is_ok() != known.map_status.is_ok()) {
         co_return state;
       }
       Future<CommitState> commit = volume_->wait_for_commit(known.version);
@@ -122,7 +133,10 @@ class HeldVolume final : public CommittingVolume {
   Future<Status> collect_before_release() override { return volume_->collect_before_release(); }
   void set_rate(const VolumeRate& rate) override {
     store_->set_rate(rate);
-    layers_->set_rate(rate);
+    rate_ = rate;
+    if (layers_) {
+      layers_->set_rate(rate);
+    }
   }
   void charge_image_reads(std::uint64_t paid_io_count) override {
     store_->get_pacer().get_guest_pacer().charge_image_reads(static_cast<double>(paid_io_count),
@@ -140,7 +154,8 @@ class HeldVolume final : public CommittingVolume {
                                            proto::RootChanges changes) {
     changes.MergeFrom(std::exchange(waiting_snapshots_, {}));
     has_staged_extents_ = false;
-    commit_started_.notify_all();
+    ++started_commit_count_;
+    staging_ended_.notify_all();
     const Result<CommitState> state = co_await volume_->commit_extents(
         destaged_sequence, acknowledged_sequence, std::move(changes));
     CO_RETURN_IF_ERROR(state);
@@ -150,19 +165,21 @@ class HeldVolume final : public CommittingVolume {
   // B3: a commit would publish the staged part of a span, so the snapshots then wait for its end.
   Future<Status> add_snapshots(const proto::RootChanges& changes) {
     waiting_snapshots_.mutable_added_snapshot_ids()->MergeFrom(changes.added_snapshot_ids());
-    Future<> commit_start = commit_started_.wait();
-    Semaphore::Permit permit = co_await commit_mutex_.acquire();
-    if (!has_staged_extents_) {
-      const CommitState state = volume_->get_commit_state();
-      const proto::RootChanges no_changes;
-      const Result<RootState> root =
-          co_await commit_extents(state.destaged_sequence, state.acknowledged_sequence, no_changes);
-      co_return root.get_status();
+    for (const std::uint64_t commit_count = started_commit_count_;;) {
+      Semaphore::Permit permit = co_await commit_mutex_.acquire();
+      if (started_commit_count_ != commit_count) {
+        co_return volume_->get_failure();
+      }
+      if (!has_staged_extents_) {
+        const CommitState state = volume_->get_commit_state();
+        const proto::RootChanges no_changes;
+        const Result<RootState> root = co_await commit_extents(
+            state.destaged_sequence, state.acknowledged_sequence, no_changes);
+        co_return root.get_status();
+      }
+      permit = {};
+      co_await staging_ended_.wait();
     }
-    permit = {};
-    co_await commit_start;
-    permit = co_await commit_mutex_.acquire();
-    co_return volume_->get_failure();
   }
 
   RootState make_root_state() const {
@@ -174,6 +191,9 @@ class HeldVolume final : public CommittingVolume {
     }
     const proto::Root& root = volume_->get_root();
     state.key_id = root.key_id();
+    if (const Status status = volume_->get_map_status(); !status.is_ok()) {
+      state.map_status = Status(ErrorCode::kRefused, std::string(status.get_message()));
+    }
     if (root.has_legacy_layer()) {
       state.legacy_layer = root.legacy_layer();
     }
@@ -189,7 +209,9 @@ class HeldVolume final : public CommittingVolume {
   bool has_staged_extents_ = false;
   proto::RootChanges waiting_snapshots_;  // For the next commit_extents().
   Semaphore commit_mutex_{1};
-  Condition commit_started_;
+  std::uint64_t started_commit_count_ = 0;
+  Condition staging_ended_;
+  std::optional<VolumeRate> rate_;
   std::unique_ptr<PacedStripeStore> store_;
   std::unique_ptr<RootRegister> root_register_;
   std::unique_ptr<StripeVolume> volume_;  // Null until the root is acquired.

@@ -146,7 +146,13 @@ bool CopyService::is_restart_expected(VolumeId volume_id, const std::string& hos
 }
 
 bool CopyService::is_full() const {
-  return log_.is_ok() && (*log_)->get_total_cost_bytes() >= options_.total_limit_bytes;
+  return log_.is_ok() &&
+         ((*log_)->get_total_cost_bytes() >= options_.total_limit_bytes || is_growth_stalled());
+}
+
+// The log cannot take the space of a read cache's write that hangs.
+bool CopyService::is_growth_stalled() const {
+  return growth_.is_pending() && loop_.get_time() >= growth_start_time_ + kDeviceStallTimeout;
 }
 
 Status CopyService::validate_epoch(VolumeId volume_id, Epoch epoch) const {
@@ -255,8 +261,18 @@ Future<Status> CopyService::start_append(Record record, const AppendAuthority& a
   }
   scheduling_delay_.record_activity();
   Future<> space = options_.reserve_space(record.header.get_cost_bytes());
-  return space.is_ready() ? (*log_)->append(std::move(record))
-                          : append_after(std::move(space), std::move(record));
+  if (space.is_ready()) {
+    return (*log_)->append(std::move(record));
+  }
+  if (is_growth_stalled()) {
+    return Future<Status>::make_ready(
+        Status(ErrorCode::kNoSpace, "the read cache does not release space for the log"));
+  }
+  if (!growth_.is_pending()) {
+    growth_ = options_.reserve_space(record.header.get_cost_bytes());
+    growth_start_time_ = loop_.get_time();
+  }
+  return append_after(std::move(space), std::move(record));
 }
 
 Future<Status> CopyService::append_after(Future<> space, Record record) {

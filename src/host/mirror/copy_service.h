@@ -131,6 +131,7 @@ class CopyService {
   Future<Status> verify_rewrite(RecordKey key, BlockRange range);
   Future<> track_rewrite(RecordKey key, Future<Status> verification, Promise<Status> result);
   bool is_full() const;
+  bool is_growth_stalled() const;
   void describe_contents(VolumeId volume_id, proto::CopyReport& report) const;
 
   EventLoop& loop_;
@@ -145,6 +146,8 @@ class CopyService {
   TimePoint last_rewrite_failure_time_ = TimePoint::min();
   SchedulingDelayMeter scheduling_delay_{loop_};
   bool is_stopping_ = false;
+  Future<> growth_;  // Pending while an append has waited for space, even a cancelled one.
+  TimePoint growth_start_time_;
   BudgetAllocator budgets_;
   WindowAllocator windows_;
   // Bounds the background reads and repair writes that a guest's request can find ahead of it on
