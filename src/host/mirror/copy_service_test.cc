@@ -101,6 +101,24 @@ TEST_F(CopyServiceTest, FenceRefusesAppendsAndRenewalsOfLowerEpochs) {
   EXPECT_EQ(append_record(4, 2), ErrorCode::kOk);
 }
 
+TEST_F(CopyServiceTest, LogThatCannotGrowIsFullAndQueuesNoFurtherRecord) {
+  Condition space_released;
+  CopyService service(loop_, log_.get(),
+                      {.incarnation = kIncarnation,
+                       .total_limit_bytes = 4 * kMiB,
+                       .reserve_space = [&](std::uint64_t) { return space_released.wait(); }});
+  const auto start_append = [&] {
+    const AppendRequest append = create_append(2, 1);
+    return service.start_append({append.key, append.header, create_data(1)}, {kIncarnation});
+  };
+  EXPECT_TRUE(start_append().is_pending());
+  simulator_.run_for(std::chrono::seconds(5));
+  ASSERT_FALSE(service.can_store_records());
+  EXPECT_EQ(start_append().get_value().get_code(), ErrorCode::kNoSpace);
+  space_released.notify_all();
+  EXPECT_TRUE(service.can_store_records());
+}
+
 TEST_F(CopyServiceTest, RewrittenRecordIsReportedAsDamagedUntilItIsReadBack) {
   const AppendRequest append = create_append(2, 1);
   ASSERT_EQ(send_append(append), ErrorCode::kOk);
