@@ -243,7 +243,7 @@ class OpenSnapshotReader final : public SnapshotReader {
       auto map =
           std::make_shared<LoadedMap>(loop_, store_, root_register_, options_, std::move(*root));
       map->pin = std::move(pin);
-      Future<Status> load = load_snapshot_map(map->context);
+      Future<Status> load = load_snapshot_map(map->context, options_.snapshot_id);
       co_await watch_attempt(load, *map, store_, attempts, /*extends_pin=*/true);
       const Status error = load.is_ready() ? load.get_value() : Status();
       if (load.is_ready() && error.is_ok()) {
