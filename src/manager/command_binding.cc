@@ -36,6 +36,7 @@ Future<Result<admin::v1::CommandBinding>> try_bind_command(
   CO_RETURN_IF_ERROR(status);
   admin::v1::CommandBinding binding;
   binding.set_command_id(operation.id);
+  binding.set_revision(cache.get_revision());
   binding.set_fence_revision(cache.get_entry_revision(make_command_fence_key(operation.id)));
   binding.set_metadata_generation(operation.context.store.get_history().generation.generation());
   // Only the commands that use the cluster record fail if it is unreadable.

@@ -20,6 +20,7 @@ struct MetadataArguments {
   std::string path;
   std::vector<std::string> lost_nodes;
   bool accept_metadata_loss = false;
+  bool abandon_refusals = false;
 };
 
 // Only an earlier backup or an empty file, as from mktemp, may be replaced.
@@ -77,6 +78,7 @@ Result<RestoreMetadataResponse> call_bound_restore(const Invocation& invocation,
 Status restore_metadata(const Invocation& invocation, const MetadataArguments& arguments) {
   RestoreMetadataRequest request;
   request.set_accept_metadata_loss(arguments.accept_metadata_loss);
+  request.set_abandon_refusals(arguments.abandon_refusals);
   for (const std::string& name : arguments.lost_nodes) {
     RETURN_IF_ERROR(parse_api_name(name));
     request.add_lost_nodes(name);
@@ -130,6 +132,10 @@ void add_metadata_commands(Command root) {
                    "Required by --lost-node. What only those nodes know is discarded, which can "
                    "undo confirmed commands and serve old data",
                    arguments->accept_metadata_loss);
+  restore.add_flag("--abandon-refusals",
+                   "The state directories that an earlier restore lacked are lost for good. Its "
+                   "refused volumes stay refused, and those that it did not list are given up",
+                   arguments->abandon_refusals);
 }
 
 }  // namespace twinblk

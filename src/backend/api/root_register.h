@@ -22,7 +22,7 @@ inline constexpr std::uint64_t kParentFeature = 4;
 inline constexpr std::uint64_t kEncryptionFeature = 8;
 
 // Each key takes about 95 bytes of a root, and may leave one undersized stripe.
-inline constexpr int kMaxRootKeyCount = 48;
+inline constexpr int kMaxRootKeyCount = 64;
 
 inline void set_required_features(proto::Root& root) {
   root.set_required_features((root.closed_generation_count() > 0 ? kSnapshotFeature : 0) |

@@ -247,6 +247,16 @@ BlockVersion FrozenStore::find_latest_version(std::uint64_t object_id) const {
   return version;
 }
 
+std::uint64_t FrozenStore::find_data_end_block(std::uint64_t object_id) const {
+  std::uint64_t chunk_count = 0;
+  for (const ChunkRecord& record : find_object_records(object_id)) {
+    if (record.has_slot()) {
+      chunk_count = std::max(chunk_count, std::uint64_t{record.chunk_index.value()} + 1);
+    }
+  }
+  return chunk_count * superblock_.chunk_block_count.value();
+}
+
 ChunkRecord FrozenStore::find_chunk(ChunkKey key) const {
   auto record = std::ranges::lower_bound(records_, key, {}, &ChunkRecord::get_key);
   if (record != records_.end() && record->get_key() == key) {

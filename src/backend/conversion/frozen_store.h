@@ -42,6 +42,8 @@ class FrozenStore {
   std::vector<std::uint64_t> list_object_ids() const;
   std::uint64_t count_data_blocks() const;
   BlockVersion find_latest_version(std::uint64_t object_id) const;
+  // The end of the object's last chunk with data, or zero.
+  std::uint64_t find_data_end_block(std::uint64_t object_id) const;
 
   // True if the store has the replica that `request` names.
   bool has_replica(const proto::ReadFrozenChunkRequest& request) const;

@@ -7,6 +7,7 @@
 #include "backend/node/conversion/frozen_chunk_service.h"
 #include "backend/node/repair/repair_service.h"
 #include "backend/node/scrub.h"
+#include "backend/node/stored_generation.h"
 #include "backend/node/sweep/map_audit.h"
 #include "backend/node/sweep/sweep_service.h"
 #include "backend/node/unit_service.h"
@@ -104,6 +105,10 @@ proto::DeviceOrigin RunningServer::describe_drives() const {
   proto::DeviceOrigin origin;
   origin.set_format_id(drives_.empty() ? 0 : to_integer(drives_.begin()->first));
   origin.set_map_id(frozen_chunks_.get_map_id());
+  for (const auto& [drive_id, drive] : drives_) {
+    origin.set_max_generation(
+        std::max(origin.max_generation(), find_max_generation(drive.get_store())));
+  }
   return origin;
 }
 

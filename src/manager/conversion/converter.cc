@@ -6,6 +6,7 @@
 
 #include "backend/conversion/freeze_record.h"
 #include "backend/conversion/frozen_store.h"
+#include "manager/restore/metadata_completeness.h"
 #include "metadata/generation.h"
 
 namespace twinblk {
@@ -38,6 +39,14 @@ std::vector<std::string_view> list_unconverted_names(const MetadataCache& cache)
     }
   }
   return names;
+}
+
+std::set<std::uint64_t> list_cloned_image_ids(const MetadataCache& cache) {
+  std::set<std::uint64_t> image_ids;
+  for (const auto& [volume_id, volume] : cache.get_volumes()) {
+    image_ids.insert(volume.image().id());
+  }
+  return image_ids;
 }
 
 // B7. Holders report their progress, and the removal of the layer, only once its root is anchored.
@@ -86,7 +95,8 @@ Future<> Converter::run_rounds() {
 
 Future<Result<bool>> Converter::run_round() {
   const auto has_chunks = [](const auto& entry) { return entry.second.remaining_bytes() > 0; };
-  if (record_.is_finished() && std::ranges::none_of(inventories_, has_chunks) &&
+  const std::uint64_t generation = context_.store.get_history().generation.generation();
+  if (idle_generation_ == generation && std::ranges::none_of(inventories_, has_chunks) &&
       context_.cache.get_entry_revision(kFreezeRecordKey) == record_.revision()) {
     co_return false;
   }
@@ -100,29 +110,45 @@ Future<Result<bool>> Converter::run_round() {
     }
   }
   co_await poll_inventories(volume_ids);
-  if (record_.is_finished()) {
-    co_return false;
+  if (!record_.is_finished()) {
+    status = co_await record_inventories();
+    CO_RETURN_IF_ERROR(status);
   }
-  status = co_await record_inventories();
-  CO_RETURN_IF_ERROR(status);
   if (!record_.is_frozen()) {
     co_return false;
   }
-  LatestVersions versions;
+  // A lift can return unconverted records after the end.
+  const Result<bool> has_adopted =
+      co_await adopt_legacy_objects(services_, record_, describe_objects(volume_ids));
+  CO_RETURN_IF_ERROR(has_adopted);
+  if (*has_adopted || !volume_ids.empty()) {
+    co_return *has_adopted && !volume_ids.empty();
+  }
+  if (record_.is_finished()) {
+    idle_generation_ = generation;
+    co_return false;
+  }
+  status = co_await finish_if_converted();
+  CO_RETURN_IF_ERROR(status);
+  co_return false;
+}
+
+FrozenObjects Converter::describe_objects(const std::vector<std::uint64_t>& volume_ids) const {
+  FrozenObjects objects;
   for (int index = 0; std::cmp_less(index, volume_ids.size()); ++index) {
-    conversion::BlockVersion& version = versions[volume_ids[static_cast<std::size_t>(index)]];
+    FrozenObject& object = objects[volume_ids[static_cast<std::size_t>(index)]];
     for (const auto& [shard, inventory] : inventories_) {
       if (index < inventory.latest_versions_size()) {
         const proto::ChunkVersion& latest = inventory.latest_versions(index);
-        version = std::max(version, {latest.epoch(), latest.batch_number()});
+        object.latest_version =
+            std::max(object.latest_version, {latest.epoch(), latest.batch_number()});
+      }
+      if (index < inventory.data_end_blocks_size()) {
+        object.data_end_block = std::max(object.data_end_block, inventory.data_end_blocks(index));
       }
     }
   }
-  status = co_await adopt_legacy_objects(services_, record_.end_object_id(), versions);
-  CO_RETURN_IF_ERROR(status);
-  status = co_await finish_if_converted();
-  CO_RETURN_IF_ERROR(status);
-  co_return !volume_ids.empty();
+  return objects;
 }
 
 Future<Status> Converter::load_records() {
@@ -245,15 +271,34 @@ std::set<std::string> Converter::list_awaited_nodes(const Record& record) const 
   return names;
 }
 
-// The end lets the servers free their metadata, which any record that may still appear would need.
+// If a released version made the latest restore, a lift returns only records without roots. Those
+// need nothing of the stores once all of them show that no object has a chunk, and none was lost.
+Status Converter::require_final_records() const {
+  const auto has_lost_chunks = [](const Record::Group& group) {
+    return group.first_intact_volume_id() != 0;
+  };
+  const auto is_empty = [this](const Record::Source& source) {
+    const proto::NodeRecord* node = context_.cache.find_node(source.node_name());
+    const auto inventory = inventories_.find({source.node_name(), source.shard_index()});
+    return inventory != inventories_.end() ? inventory->second.remaining_object_count() == 0
+                                           : node != nullptr && node->is_removed();
+  };
+  if (context_.cache.get_unreadable_keys().empty() &&
+      get_map_generation(map_.version()) == context_.store.get_history().generation.generation() &&
+      std::ranges::none_of(record_.groups(), has_lost_chunks) &&
+      std::ranges::all_of(record_.sources(), is_empty)) {
+    return {};
+  }
+  return require_complete_metadata(context_);
+}
+
+// The end lets the servers free their metadata.
 Future<Status> Converter::finish_if_converted() {
   const auto has_objects = [](const auto& entry) {
     return entry.second.remaining_object_count() > 0;
   };
   if (!list_unconverted_names(context_.cache).empty() ||
-      std::ranges::any_of(inventories_, has_objects) ||
-      !context_.cache.get_unreadable_keys().empty() ||
-      context_.store.get_history().generation.is_unverified()) {
+      std::ranges::any_of(inventories_, has_objects) || !require_final_records().is_ok()) {
     co_return Status();
   }
   Record record = record_;
@@ -286,6 +331,19 @@ Result<Record> Converter::get_freeze_record() const {
   return record;
 }
 
+// An unreadable record may be that of a clone.
+bool Converter::is_object_released(std::uint64_t object_id,
+                                   const std::set<std::uint64_t>& cloned_ids) const {
+  const MetadataCache& cache = context_.cache;
+  if (cloned_ids.contains(object_id) || !cache.get_unreadable_keys().empty()) {
+    return false;
+  }
+  return cache.is_volume_deleted(object_id) ||
+         (cache.get_entry_revision(kAbandonedObjectsKey) != 0 &&
+          require_complete_metadata(context_).is_ok() &&
+          !cache.get_image_table().may_contain_id(object_id));
+}
+
 Future<Result<proto::ConversionProgress>> Converter::get_progress(
     proto::GetConversionProgressRequest request) {
   const MetadataCache& cache = context_.cache;
@@ -298,9 +356,13 @@ Future<Result<proto::ConversionProgress>> Converter::get_progress(
   proto::ConversionProgress progress;
   progress.set_is_finished(record_.is_finished());
   bool has_deletion = false;
+  std::optional<std::set<std::uint64_t>> cloned_ids;
   for (const std::uint64_t object_id : request.object_ids()) {
     const proto::VolumeRecord* volume = cache.find_volume(object_id);
-    const bool is_deleted = cache.is_volume_deleted(object_id);
+    if (volume == nullptr && !cloned_ids) {
+      cloned_ids = list_cloned_image_ids(cache);
+    }
+    const bool is_deleted = volume == nullptr && is_object_released(object_id, *cloned_ids);
     has_deletion |= is_deleted;
     const std::uint64_t absent_count = is_deleted ? conversion::kAllBlocks : 0;
     progress.add_converted_block_counts(volume != nullptr ? count_converted_blocks(*volume)
@@ -377,9 +439,14 @@ RedundancyReport Converter::describe_conversion() const {
     remaining_bytes += inventory.remaining_bytes();
   }
   if (!record_.is_finished() || remaining_bytes > 0) {
+    const Status status = record_.is_finished() ? Status() : require_final_records();
+    const std::string detail =
+        !names.empty()
+            ? fmt::format(", such as {}", names[0])
+            : (status.is_ok() ? "" : fmt::format("; it waits because {}", status.get_message()));
     report.warnings.push_back(fmt::format(
         "the conversion to stripes has chunk_bytes={} left to free and volume_count={} to copy{}",
-        remaining_bytes, names.size(), names.empty() ? "" : fmt::format(", such as {}", names[0])));
+        remaining_bytes, names.size(), detail));
   }
   return report;
 }

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -42,7 +43,12 @@ class Converter {
   Future<Status> store_records(proto::FreezeRecord record, const proto::ChunkPlacement* map);
   Future<> poll_inventories(std::vector<std::uint64_t> object_ids);
   Future<Status> record_inventories();
+  FrozenObjects describe_objects(const std::vector<std::uint64_t>& volume_ids) const;
+  // Fails if a record may still appear that needs the metadata of the frozen stores.
+  Status require_final_records() const;
   Future<Status> finish_if_converted();
+  // True if no record will ever need the chunks of the volume or image, which has no volume record.
+  bool is_object_released(std::uint64_t object_id, const std::set<std::uint64_t>& cloned_ids) const;
   std::set<std::string> list_awaited_nodes(const proto::FreezeRecord& record) const;
   void add_replica_problems(RedundancyReport& report) const;
   bool has_chunk_placement() const;
@@ -54,6 +60,8 @@ class Converter {
   proto::FreezeRecord record_;
   Inventories inventories_;
   Status round_error_;
+  // The generation in which a round has found nothing to adopt after the end of the conversion.
+  std::optional<std::uint64_t> idle_generation_;
   Future<> task_;
 };
 

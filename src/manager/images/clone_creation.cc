@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "backend/api/layered_volume.h"
+#include "backend/api/root_register.h"
 #include "base/probe.h"
 #include "manager/images/image_catalog.h"
 #include "manager/images/parent_chain.h"
@@ -17,6 +18,11 @@
 
 namespace twinblk {
 namespace {
+
+// A root has room for more, so that a volume at this limit can still be salvaged, and an image that
+// an earlier release made of one can be cloned.
+constexpr int kMaxLineageKeyCount = 48;
+static_assert(kMaxLineageKeyCount < stripe::kMaxRootKeyCount);
 
 // What the name of an image or a snapshot denotes.
 struct NamedParent {
@@ -63,6 +69,30 @@ Future<Result<NamedParent>> find_parent_snapshot(ManagerContext& context, std::s
   co_return std::move(parent);
 }
 
+// No command can flatten a deleted volume, so the creation of a clone does.
+Future<Status> limit_chain_length(ManagerContext& context, proto::VolumeRecord parent,
+                                  std::string description) {
+  if (list_ancestor_ids(context.cache, parent).size() < kMaxParentCount) {
+    co_return Status();
+  }
+  if (!is_hidden(parent)) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "a clone of {} would have more than {} ancestors; run `twinblk volume "
+                         "flatten` on volume {} or on one of its ancestors",
+                         description, kMaxParentCount, parent.name());
+  }
+  if (!parent.should_flatten()) {
+    COUNT_PROBE("image.deleted_parent_flattened");
+    parent.set_should_flatten(true);
+    const std::string key = make_volume_key(parent.id());
+    const Result<proto::VolumeRecord> stored = co_await context.records.write_record(key, parent);
+    CO_RETURN_IF_ERROR(stored);
+  }
+  co_return make_error(ErrorCode::kTimeout,
+                       "{} is being flattened, since a clone would have more than {} ancestors",
+                       description, kMaxParentCount);
+}
+
 // kNotFound means that the snapshot will never be in its root.
 Future<Status> add_clone_reference(Operation& operation, const proto::VolumeRecord& clone) {
   const proto::SnapshotReference reference = make_clone_reference(clone);
@@ -86,6 +116,11 @@ Future<Status> add_clone_reference(Operation& operation, const proto::VolumeReco
   co_return co_await add_late_parent_keys(operation, clone);
 }
 
+Status make_deletion_error(const proto::VolumeRecord& clone) {
+  return make_error(ErrorCode::kFailedPrecondition, "a concurrent command deleted volume {}",
+                    clone.name());
+}
+
 // The deletion of the clone may have removed its reference before this call added it.
 Future<Status> repeat_deletion(ManagerContext& context, proto::VolumeRecord clone) {
   COUNT_PROBE("image.clone_deleted_during_creation");
@@ -95,8 +130,7 @@ Future<Status> repeat_deletion(ManagerContext& context, proto::VolumeRecord clon
   add_volume_deletion(clone, context.store.get_history().generation.generation(), transaction);
   const Result<Revision> revision = co_await context.records.commit(std::move(transaction));
   CO_RETURN_IF_ERROR(revision);
-  co_return make_error(ErrorCode::kFailedPrecondition, "a concurrent command deleted volume {}",
-                       clone.name());
+  co_return make_deletion_error(clone);
 }
 
 }  // namespace
@@ -110,6 +144,32 @@ proto::ParentSnapshot make_parent(const proto::VolumeRecord& volume, std::uint64
   parent.set_block_count(divide_rounding_up(size_bytes, kBlockSize));
   parent.set_is_incomplete(true);
   return parent;
+}
+
+Status require_complete_clone(const proto::VolumeRecord& volume) {
+  if (volume.parent().is_incomplete()) {
+    return make_error(ErrorCode::kTimeout,
+                      "volume {} is an incomplete clone, which waits for its parent's destage",
+                      volume.name());
+  }
+  return {};
+}
+
+Future<Status> require_key_capacity(ManagerContext& context, proto::VolumeRecord volume) {
+  if (volume.master_key_id() == 0) {
+    co_return Status();
+  }
+  const Result<proto::Root> root =
+      co_await read_volume_root(context, volume.id(), volume.root_group_id());
+  CO_RETURN_IF_ERROR(root);
+  if (root->keys_size() >= kMaxLineageKeyCount) {
+    co_return make_error(
+        ErrorCode::kFailedPrecondition,
+        "a clone of volume {0} would descend from {1} encrypted volumes, flattened "
+        "ones included; export and import {0} instead",
+        volume.name(), root->keys_size());
+  }
+  co_return Status();
 }
 
 Future<Result<Transaction>> set_clone_parent(ManagerContext& context,
@@ -138,22 +198,23 @@ Future<Result<Transaction>> set_clone_parent(ManagerContext& context,
                          "size_bytes={} is smaller than {} with size_bytes={}", volume.size_bytes(),
                          parent->description, parent->size_bytes);
   }
-  const Status status = co_await context.cache.synchronize();
+  Status status = co_await context.cache.synchronize();
   CO_RETURN_IF_ERROR(status);
-  const proto::VolumeRecord* parent_volume = context.cache.find_volume(parent->volume_id);
-  if (parent_volume == nullptr) {
+  if (context.cache.find_volume(parent->volume_id) == nullptr) {
     co_return make_error(ErrorCode::kNotFound, "{} was deleted", parent->description);
   }
-  if (parent_volume->root_commit_number() == 0) {
+  const proto::VolumeRecord parent_volume = *context.cache.find_volume(parent->volume_id);
+  if (parent_volume.root_commit_number() == 0) {
     co_return make_error(ErrorCode::kTimeout, "{} has no root yet", parent->description);
   }
-  if (list_ancestor_ids(context.cache, *parent_volume).size() >= kMaxParentCount) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "a clone of {} would have more than {} ancestors; run `twinblk volume "
-                         "flatten` on volume {} or on one of its ancestors",
-                         parent->description, kMaxParentCount, parent_volume->name());
+  CO_RETURN_IF_ERROR(require_complete_clone(parent_volume));
+  status = co_await limit_chain_length(context, parent_volume, parent->description);
+  CO_RETURN_IF_ERROR(status);
+  if (request.image().empty()) {
+    status = co_await require_key_capacity(context, parent_volume);
+    CO_RETURN_IF_ERROR(status);
   }
-  *volume.mutable_parent() = make_parent(*parent_volume, parent->snapshot_id, parent->size_bytes);
+  *volume.mutable_parent() = make_parent(parent_volume, parent->snapshot_id, parent->size_bytes);
   conditions.comparisons.push_back(parent->comparison);
   co_return conditions;
 }
@@ -172,6 +233,9 @@ Future<Status> complete_clone(Operation& operation, proto::VolumeView& view) {
   // Callers keep references to the record.
   *view.mutable_volume() = current->volume();
   *view.mutable_nodes() = current->nodes();
+  if (is_hidden(view.volume())) {
+    co_return make_deletion_error(clone);
+  }
   if (!view.volume().parent().is_incomplete()) {
     co_return Status();
   }

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "manager/command_binding.h"
+#include "manager/conversion/legacy_volumes.h"
 #include "manager/images/snapshot_references.h"
 #include "manager/store/image_table.h"
 
@@ -22,7 +23,11 @@ std::uint64_t get_image_id(const proto::VolumeRecord& volume) {
 
 Future<Result<proto::ImageRecord>> read_image(ManagerContext& context, std::string name) {
   CO_RETURN_IF_ERROR(validate_name("image", name));
-  co_return co_await context.records.read_record<proto::ImageRecord>(make_image_key(name));
+  auto record = co_await context.records.read_record<proto::ImageRecord>(make_image_key(name));
+  CO_RETURN_IF_ERROR(record);
+  const Status status = co_await require_converted_image(context, *record);
+  CO_RETURN_IF_ERROR(status);
+  co_return std::move(record);
 }
 
 Future<Result<Revision>> delete_image_record(Operation& operation,

@@ -11,7 +11,8 @@
 
 namespace twinblk {
 
-// A linearizable read. A name that does not exist gives an empty record with revision zero.
+// A linearizable read. A name that does not exist gives an empty record with revision zero. Fails
+// with kTimeout, so that the command waits, until the conversion has adopted a released image.
 Future<Result<proto::ImageRecord>> read_image(ManagerContext& context, std::string name);
 // Fails with kConflict if the record has changed.
 Future<Result<Revision>> delete_image_record(Operation& operation,

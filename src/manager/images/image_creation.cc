@@ -5,6 +5,7 @@
 
 #include "base/probe.h"
 #include "manager/command_binding.h"
+#include "manager/images/clone_creation.h"
 #include "manager/images/image_catalog.h"
 #include "manager/images/snapshot_access.h"
 #include "manager/images/snapshot_references.h"
@@ -41,6 +42,7 @@ Future<Status> assign_new_id(Operation& operation, const proto::VolumeRecord& so
   }
   record.set_source_name(source.name());
   record.set_source_volume_id(source.id());
+  record.set_is_snapshot(true);
   VolumeIdAllocator::TransactionFactory make_transaction = [&](std::uint64_t id) {
     record.mutable_image()->set_id(id);
     Transaction transaction = *conditions;
@@ -133,10 +135,7 @@ Future<Status> complete_image(Operation& operation, proto::ImageRecord& record) 
 
 Status check_source(const NamedVolume& volume) {
   const proto::VolumeRecord& record = volume.get_record();
-  if (is_salvage_in_progress(volume.name, record)) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "volume {} is an incomplete copy; finish its salvage first", record.name());
-  }
+  RETURN_IF_ERROR(require_finished_salvage(volume.name, record));
   if (!record.refusal().empty()) {
     return Status(ErrorCode::kRefused, record.refusal());
   }
@@ -206,6 +205,9 @@ Future<Result<admin::v1::Image>> try_create_image(Operation& operation,
   }
 
   Status status = co_await complete_root_creation(operation, volume->view);
+  CO_RETURN_IF_ERROR(status);
+  // Only a clone can read an image.
+  status = co_await require_key_capacity(operation.context, volume->get_record());
   CO_RETURN_IF_ERROR(status);
   // Another command's snapshot may be older than this command.
   if (record->request_id() != request_id || record->source_volume_id() != source.id()) {

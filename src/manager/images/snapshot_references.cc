@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "manager/conversion/legacy_volumes.h"
 #include "manager/images/clone_creation.h"
 #include "manager/volumes/root_changes.h"
 #include "manager/volumes/volume_roots.h"
@@ -48,6 +49,7 @@ Future<Status> release_image(Operation& operation, KeyValue entry, TimePoint sta
       })) {
     co_return Status(ErrorCode::kTimeout, "a clone of the image has no reference yet");
   }
+  CO_RETURN_IF_ERROR(require_referenced_clones(context, *record));
   const bool is_final =
       record->is_complete() || context.loop.get_time() >= start_time + kLateRequestDelay;
   proto::RootChanges changes;

@@ -9,8 +9,9 @@
 #include <string>
 #include <utility>
 
-#include "backend/conversion/freeze_record.h"
 #include "base/probe.h"
+#include "manager/conversion/conversion_merger.h"
+#include "manager/restore/merge_rules.h"
 #include "manager/restore/node_merger.h"
 #include "manager/snapshots/snapshot_merger.h"
 #include "manager/volumes/volume_deletion.h"
@@ -36,6 +37,7 @@ proto::ClusterRecord unite_id_ranges(const proto::ClusterRecord& former,
   }
   bounds.erase(0);
   proto::ClusterRecord united = current;
+  united.set_abandon_count(std::max(former.abandon_count(), current.abandon_count()));
   united.clear_skipped_ranges();
   united.set_first_volume_id(*bounds.begin());
   united.set_next_volume_id(*bounds.rbegin());
@@ -116,15 +118,11 @@ class HistoryMerger {
         former_cluster_(read_cluster(input.former)),
         cluster_(read_cluster(values)),
         keys_(list_object_keys(values)),
-        nodes_(input.former, input.reports, values) {}
+        nodes_(input.former, input.reports, values),
+        conversion_(input.former, values) {}
 
   void merge_records() {
-    // The conversion of released data needs these, and the refusal may have known neither.
-    for (const char* key : {conversion::kChunkPlacementKey, conversion::kFreezeRecordKey}) {
-      if (const auto entry = input_.former.find(key); entry != input_.former.end()) {
-        values_.insert(*entry);
-      }
-    }
+    conversion_.merge_freeze();
     nodes_.merge_nodes();
     merge_revocations();
     erase_outdated_update_keys();
@@ -133,10 +131,12 @@ class HistoryMerger {
       const std::string_view prefix =
           key.starts_with(kImageKeyPrefix) ? kImageKeyPrefix : kVolumeKeyPrefix;
       if (find_object_key(former_keys, id, prefix) == nullptr &&
-          is_volume_id_allocated(former_cluster_, id)) {
+          is_volume_id_allocated(former_cluster_, id) &&
+          (prefix == kImageKeyPrefix || !conversion_.is_image_volume(id))) {
         if (const auto volume = find_record<proto::VolumeRecord>(values_, make_volume_key(id))) {
           obsolete_volumes_[volume->name()] = *volume;
         }
+        conversion_.release_image(key);
         replay_deletion(values_, key, input_.generation);
       }
     }
@@ -150,7 +150,8 @@ class HistoryMerger {
     if (former_cluster_.first_volume_id() != 0) {
       store_record(values_, std::string(kClusterKey), unite_id_ranges(former_cluster_, cluster_));
     }
-    copy_refusal_keys();
+    copy_former_keys();
+    conversion_.mark_pending_images();
   }
 
  private:
@@ -177,15 +178,12 @@ class HistoryMerger {
     }
   }
 
-  // The lift of an earlier refusal needs them.
-  void copy_refusal_keys() {
+  void copy_former_keys() {
     for (const auto& [key, value] : input_.former) {
       if (key.starts_with(kUpdateKeyPrefix) &&
           read_update_revision(input_.former, key) > read_update_revision(values_, key)) {
         values_[key] = value;
-      } else if (key.starts_with(kRefusalKeyPrefix) ||
-                 key.starts_with(kPendingTombstoneKeyPrefix) ||
-                 key.starts_with(kReleasedImageKeyPrefix)) {
+      } else if (find_merge_rule(key) == MergeRule::kUnion) {
         values_.emplace(key, value);
       }
     }
@@ -235,7 +233,8 @@ class HistoryMerger {
   void add_volume(proto::VolumeRecord volume) {
     const std::string key = make_volume_key(volume.id());
     auto current = find_record<proto::VolumeRecord>(values_, key);
-    if (was_deleted_since(volume.id(), kVolumeKeyPrefix)) {
+    if (was_deleted_since(volume.id(), kVolumeKeyPrefix) &&
+        !conversion_.is_image_volume(volume.id())) {
       return;
     }
     if (current && !is_unverified(*current)) {
@@ -251,6 +250,7 @@ class HistoryMerger {
       volume.set_may_have_references(volume.may_have_references() ||
                                      current->may_have_references());
       merge_updates(*current, values_, input_.former, volume);
+      keep_converted_root(*current, volume);
       erase_object(values_, key);
     } else if (const auto obsolete = obsolete_volumes_.find(volume.name());
                obsolete != obsolete_volumes_.end()) {
@@ -259,7 +259,7 @@ class HistoryMerger {
     if (const auto name = image_names_.find(volume.image().id()); name != image_names_.end()) {
       volume.mutable_image()->set_name(name->second);
     }
-    if (volume.deletion_phase() == proto::VolumeRecord::NOT_DELETED) {
+    if (!is_hidden(volume) && !conversion_.is_image_volume(volume.id())) {
       auto name_record = find_record<proto::NameRecord>(input_.former, make_name_key(volume.name()))
                              .value_or(proto::NameRecord());
       name_record.set_volume_id(volume.id());
@@ -280,6 +280,7 @@ class HistoryMerger {
   const proto::ClusterRecord cluster_;
   const std::multimap<std::uint64_t, std::string> keys_;
   NodeMerger nodes_;
+  ConversionMerger conversion_;
   std::set<std::uint64_t> lifted_ids_;
   std::map<std::uint64_t, std::string> image_names_;  // By id.
   // By name: the listed volumes that the former history had deleted.

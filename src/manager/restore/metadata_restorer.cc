@@ -8,6 +8,7 @@
 
 #include "base/probe.h"
 #include "manager/restore/plan_writer.h"
+#include "metadata/revocations.h"
 
 namespace twinblk {
 namespace {
@@ -65,6 +66,19 @@ std::set<std::string> list_required_nodes(const proto::MetadataSnapshot& backup,
     }
   }
   return names;
+}
+
+// A node without its journal may still store the ids and epochs of a generation.
+std::uint64_t find_max_stored_generation(const RestoreReports& reports) {
+  std::uint64_t generation = 0;
+  for (const auto& [shard, report] : reports) {
+    generation = std::max(generation, report.max_stored_generation());
+    for (const auto& [volume_id, epoch] : report.log_epochs()) {
+      generation =
+          std::max({generation, get_id_generation(volume_id), get_epoch_generation(epoch)});
+    }
+  }
+  return generation;
 }
 
 }  // namespace
@@ -256,6 +270,15 @@ void MetadataRestorer::update_needed_replicas(const Command& command) {
       session_->sources.list_replicas_to_request(command.lost_nodes, context_.loop.get_time());
 }
 
+// A rolled-back etcd may revoke a node that was reinstated since, and whose report is required.
+void MetadataRestorer::apply_source_revocations() {
+  const RestoreSource* source = session_->sources.select_source(Evidence::kCurrent);
+  if (source != nullptr && session_->needed_replicas.empty()) {
+    std::ignore =
+        context_.cache.apply_revocations(find_snapshot_entry(source->snapshot, kRevocationsKey));
+  }
+}
+
 Result<RestorePlan> MetadataRestorer::make_plan(const Command& command,
                                                 const FormerPlans& former_plans) const {
   const RestoreSources& sources = session_->sources;
@@ -265,19 +288,21 @@ Result<RestorePlan> MetadataRestorer::make_plan(const Command& command,
     return make_error(ErrorCode::kTimeout,
                       "no storage node has sent the newest replica of the metadata");
   }
-  return plan_restore(
-      {.source = *source,
-       .reports = sources.get_reports(Evidence::kCurrent),
-       .lost_nodes = command.lost_nodes,
-       .witness = generation.witness(),
-       .used_generation = std::max(generation.generation(), command.backup.position().generation()),
-       .restore_id = generation.restore_id(),
-       .refusals = sources.get_refusals(),
-       .former_plans = &former_plans,
-       .has_every_confirmed_command =
-           sources.has_every_confirmed_command(*source, Evidence::kCurrent),
-       .undrained_nodes = sources.list_undrained_nodes(*source),
-       .discarded = sources.list_discarded_records(*source)});
+  return plan_restore({.source = *source,
+                       .reports = sources.get_reports(Evidence::kCurrent),
+                       .lost_nodes = command.lost_nodes,
+                       .witness = generation.witness(),
+                       .used_generation = std::max(
+                           {generation.generation(), command.backup.position().generation(),
+                            find_max_stored_generation(sources.get_reports(Evidence::kCurrent))}),
+                       .restore_id = generation.restore_id(),
+                       .refusals = sources.get_refusals(),
+                       .former_plans = &former_plans,
+                       .has_every_confirmed_command =
+                           sources.has_every_confirmed_command(*source, Evidence::kCurrent),
+                       .undrained_nodes = sources.list_undrained_nodes(*source),
+                       .discarded = sources.list_discarded_records(*source),
+                       .abandons_refusals = command.abandons_refusals});
 }
 
 Result<FormerPlans> MetadataRestorer::make_former_plans(const Command& command,
@@ -323,6 +348,7 @@ Future<Status> MetadataRestorer::finish_restore(const Command& command, Generati
   }
   // Reports may have arrived during the read.
   update_needed_replicas(command);
+  apply_source_revocations();
   Result<RestorePlan> plan = make_plan(command, {});
   CO_RETURN_IF_ERROR(plan);
   const Result<FormerPlans> former_plans = make_former_plans(command, *plan);
@@ -433,6 +459,7 @@ Future<Result<admin::v1::RestoreMetadataResponse>> MetadataRestorer::restore_met
   Result<proto::MetadataSnapshot> backup = parse_backup(request.contents());
   CO_RETURN_IF_ERROR(backup);
   Command command{*std::move(backup), {request.lost_nodes().begin(), request.lost_nodes().end()}};
+  command.abandons_refusals = request.abandon_refusals();
   if (request.has_bound_generation()) {
     command.bound_generation = request.bound_generation();
   }

@@ -49,6 +49,7 @@ class MetadataRestorer {
     std::set<std::string> lost_nodes;
     std::uint64_t restore_id = 0;  // Of the restore that it takes part in.
     std::uint64_t bound_generation = UINT64_MAX;
+    bool abandons_refusals = false;
   };
 
   Reply<proto::SyncMetadataResponse> sync_metadata(const PeerIdentity& peer,
@@ -61,6 +62,7 @@ class MetadataRestorer {
   Future<Status> begin_restore(proto::GenerationRecord generation, const Command& command);
   Future<Status> begin_session();
   void update_needed_replicas(const Command& command);
+  void apply_source_revocations();
   Result<RestorePlan> make_plan(const Command& command, const FormerPlans& former_plans) const;
   // Returns the verified ones, which may lift the refusals of `plan`.
   Result<FormerPlans> make_former_plans(const Command& command, const RestorePlan& plan) const;

@@ -22,9 +22,11 @@ void erase_object(PlanValues& values, const std::string& key) {
   if (key.starts_with(kImageKeyPrefix)) {
     values.erase(key);
   } else if (const auto volume = find_record<proto::VolumeRecord>(values, key)) {
-    // A hidden volume's name may be another's.
-    if (volume->deletion_phase() == proto::VolumeRecord::NOT_DELETED) {
-      values.erase(make_name_key(volume->name()));
+    // The name of a hidden volume, or of an image's volume, may be another's.
+    const std::string name_key = make_name_key(volume->name());
+    if (const auto name = find_record<proto::NameRecord>(values, name_key);
+        name ? name->volume_id() == volume->id() : !is_hidden(*volume)) {
+      values.erase(name_key);
     }
     values.erase(key);
   }

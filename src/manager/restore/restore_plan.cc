@@ -9,6 +9,7 @@
 
 #include "backend/conversion/freeze_record.h"
 #include "base/probe.h"
+#include "manager/conversion/conversion_keys.h"
 #include "manager/placement/table_store.h"
 #include "manager/restore/history_merger.h"
 #include "manager/store/image_table.h"
@@ -22,8 +23,6 @@
 namespace twinblk {
 namespace {
 
-// Each generation allocates ids from its own part of the counter's range.
-constexpr int kIdGenerationShift = 30;
 constexpr std::size_t kMaxListedNodeCount = 10;
 
 class RestorePlanner {
@@ -59,6 +58,9 @@ class RestorePlanner {
     plan_.is_source_verified = general_cause_.empty();
     if (input_.former_plans != nullptr) {
       update_refusals();
+    }
+    if (input_.abandons_refusals) {
+      RETURN_IF_ERROR(abandon_refusals());
     }
     const bool needs_evidence = !refusals_.empty();
     find_unregistered_shards();
@@ -403,7 +405,8 @@ class RestorePlanner {
       const std::string name_key = make_name_key(volume.name());
       proto::NameRecord name =
           find_record<proto::NameRecord>(plan_.values, name_key).value_or(proto::NameRecord());
-      if (volume.deletion_phase() != proto::VolumeRecord::NOT_DELETED) {
+      // The volume of a released version's image has no name, also before it is hidden.
+      if (is_hidden(volume) || plan_.values.contains(make_pending_image_key(volume.id()))) {
         erase_object(plan_.values, entry.key());
       } else if (name.volume_id() != volume.id()) {
         erase_object(plan_.values, entry.key());
@@ -730,6 +733,20 @@ class RestorePlanner {
         has_unknown_deletion |= refusal->has_unknown_deletion();
       }
     }
+  }
+
+  Status abandon_refusals() {
+    if (!plan_.is_source_verified) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "this restore refuses every volume itself, because {}. Repeat it without "
+                        "--abandon-refusals first",
+                        general_cause_);
+    }
+    if (!refusals_.empty() && plan_.values.contains(conversion::kChunkPlacementKey)) {
+      plan_.values[kAbandonedObjectsKey] = "1";
+    }
+    refusals_.clear();
+    return {};
   }
 
   // If it returns false, any verified former records are stored for a later restore.

@@ -22,7 +22,7 @@ struct RestoreInput {
   const RestoreReports& reports;
   std::set<std::string> lost_nodes;
   proto::MetadataPosition witness;    // That showed a rollback, if any did.
-  std::uint64_t used_generation = 0;  // The highest one that etcd or the backup shows.
+  std::uint64_t used_generation = 0;  // The highest that etcd, the backup or a device shows.
   std::uint64_t restore_id = 0;
   std::vector<proto::Refusal> refusals;       // That no restore has lifted, oldest first.
   const FormerPlans* former_plans = nullptr;  // Null if the result is to be one of them.
@@ -30,6 +30,7 @@ struct RestoreInput {
   bool has_every_confirmed_command = false;
   std::set<std::string> undrained_nodes;
   DiscardedRecords discarded;
+  bool abandons_refusals = false;  // Those of `refusals` that the plan does not lift.
 };
 
 struct RestorePlan {

@@ -90,6 +90,7 @@ Future<Result<api::DeleteSnapshotResponse>> try_delete_snapshot(
   snapshot->clear_revision();
   snapshot->set_state(proto::SnapshotRecord::DELETING);
   add_conditional_write(transaction, make_snapshot_removal_key(*snapshot), *snapshot);
+  add_removal_fence(key, transaction);
   record_undone_command(*volume, snapshot->command_id());
   add_conditional_write(transaction, make_volume_key(volume->id()), *volume);
   const Result<Revision> revision = co_await records.commit(std::move(transaction));

@@ -9,6 +9,7 @@
 #include "manager/snapshots/snapshot_collector.h"
 #include "manager/snapshots/snapshot_commands.h"
 #include "manager/snapshots/snapshot_description.h"
+#include "manager/volumes/volume_catalog.h"
 #include "metadata/lease/lease_transitions.h"
 #include "metadata/transfer.h"
 
@@ -80,6 +81,7 @@ Future<Result<Member>> read_member(Operation& operation, SnapshotName name) {
   CO_RETURN_IF_ERROR(snapshot);
   CO_RETURN_IF_ERROR(operation.check_binding());
   CO_RETURN_IF_ERROR(validate_creating_command(operation, view->volume()));
+  CO_RETURN_IF_ERROR(require_finished_salvage(*name_record, view->volume()));
   Member member{.volume = view->volume(), .snapshot = *snapshot};
   member.snapshot.set_name(name.snapshot);
   if (find_open_fragment(member.volume) != nullptr) {
@@ -286,8 +288,13 @@ class CreationAttempt {
     Transaction transaction;
     operation_.add_fence_comparison(transaction);
     for (std::size_t index = 0; index < members_.size(); ++index) {
-      members_[index].snapshot.set_creation_time_ms(time_ms);
-      CO_RETURN_IF_ERROR(add_member(members_[index], std::move((*volumes)[index]), transaction));
+      Member& member = members_[index];
+      std::vector<std::string> keys{make_snapshot_key(member.volume.id(), member.snapshot.name())};
+      const Status status =
+          co_await check_removal_fences(operation_, (*volumes)[index], std::move(keys));
+      CO_RETURN_IF_ERROR(status);
+      member.snapshot.set_creation_time_ms(time_ms);
+      CO_RETURN_IF_ERROR(add_member(member, std::move((*volumes)[index]), transaction));
     }
     const Result<Revision> revision = co_await context_.records.commit(std::move(transaction));
     CO_RETURN_IF_ERROR(revision);

@@ -39,6 +39,10 @@ Future<Result<ExportRecord>> insert_export(Operation& operation, ExportRecord re
   const auto volume = co_await context.records.read_volume(record.snapshot().volume_id());
   CO_RETURN_IF_ERROR(volume);
   CO_RETURN_IF_ERROR(validate_creating_command(operation, *volume));
+  std::vector<std::string> keys{make_snapshot_key(volume->id(), record.snapshot().name()),
+                                make_snapshot_export_key(record.host(), get_export_name(record))};
+  const Status status = co_await check_removal_fences(operation, *volume, std::move(keys));
+  CO_RETURN_IF_ERROR(status);
   // No volume id has the highest bit.
   record.set_id(context.loop.generate_random() | (std::uint64_t{1} << 63));
   record.set_command_id(operation.get_command_id());
@@ -248,6 +252,7 @@ Future<Result<api::DetachSnapshotResponse>> try_detach_snapshot(
     if (volume.get_status().get_code() != ErrorCode::kNotFound) {
       CO_RETURN_IF_ERROR(volume);
       CO_RETURN_IF_ERROR(require_verified_snapshots(*volume));
+      add_removal_fence(make_snapshot_export_key(request.host(), request.name()), transaction);
       record_undone_command(*volume, record->command_id());
       add_conditional_write(transaction, make_volume_key(volume->id()), *volume);
     }

@@ -1,6 +1,7 @@
 #include "manager/snapshots/snapshot_merger.h"
 
 #include "manager/snapshots/snapshot_records.h"
+#include "proto/snapshot_schedule.pb.h"
 
 namespace twinblk {
 namespace {
@@ -14,6 +15,10 @@ std::uint64_t find_owning_volume_id(const PlanValues& values, const std::string&
   if (key.starts_with(kSnapshotExportKeyPrefix) || key.starts_with(kEndedExportKeyPrefix)) {
     const auto record = find_record<proto::SnapshotExportRecord>(values, key);
     return record ? record->snapshot().volume_id() : 0;
+  }
+  if (key.starts_with(kScheduleKeyPrefix)) {
+    const auto schedule = find_record<proto::SnapshotScheduleRecord>(values, key);
+    return schedule ? schedule->volume_id() : 0;
   }
   return 0;
 }

@@ -3,10 +3,22 @@
 #include <absl/strings/escaping.h>
 
 #include <algorithm>
+#include <span>
 
+#include "base/checksum.h"
+#include "manager/images/clone_creation.h"
 #include "manager/volumes/root_changes.h"
 
 namespace twinblk {
+namespace {
+
+std::string make_removal_fence_key(const std::string& key) {
+  constexpr std::uint32_t kBucketCount = 4096;
+  return fmt::format("{}{:03x}", kRemovalFenceKeyPrefix,
+                     compute_crc32c(std::as_bytes(std::span(key))) % kBucketCount);
+}
+
+}  // namespace
 
 Result<SnapshotName> parse_snapshot_name(std::string_view name) {
   constexpr std::size_t kMaxQuotedLength = 130;
@@ -87,6 +99,9 @@ void add_conditional_deletion(Transaction& transaction, const std::string& key, 
 }
 
 Future<Status> wait_until_destaged(Operation& operation, proto::SnapshotRecord snapshot) {
+  const auto volume = co_await operation.context.records.read_volume(snapshot.volume_id());
+  CO_RETURN_IF_ERROR(volume);
+  CO_RETURN_IF_ERROR(require_complete_clone(*volume));
   const RootChangeOptions options{.min_destaged_sequence = Sequence{snapshot.sequence()}};
   const Result<proto::SnapshotCatalog> catalog =
       co_await change_root(operation, snapshot.volume_id(), proto::RootChanges(), options);
@@ -141,7 +156,34 @@ Status validate_creating_command(const Operation& operation, const proto::Volume
   if (operation.binding && volume.id() >= operation.binding->next_volume_id()) {
     return operation.make_superseded_error("created volume " + volume.name());
   }
-  return require_verified_snapshots(volume);
+  RETURN_IF_ERROR(require_verified_snapshots(volume));
+  return require_complete_clone(volume);
+}
+
+void add_removal_fence(const std::string& key, Transaction& transaction) {
+  transaction.mutations.push_back({make_removal_fence_key(key), "1"});
+}
+
+Future<Status> check_removal_fences(Operation& operation, proto::VolumeRecord volume,
+                                    std::vector<std::string> keys) {
+  // A rename and each removal write the volume's record.
+  if (!operation.binding || operation.binding->revision() == 0 ||
+      volume.revision() <= operation.binding->revision()) {
+    co_return Status();
+  }
+  MetadataCache& cache = operation.context.cache;
+  const Status status = co_await cache.synchronize();
+  CO_RETURN_IF_ERROR(status);
+  if (cache.get_entry_revision(make_name_key(volume.name())) > operation.binding->revision()) {
+    co_return operation.make_superseded_error("gave a volume the name " + volume.name());
+  }
+  for (const std::string& key : keys) {
+    if (cache.get_entry_revision(make_removal_fence_key(key)) > operation.binding->revision()) {
+      co_return operation.make_superseded_error(
+          "may have removed what this command creates; repeat the command");
+    }
+  }
+  co_return Status();
 }
 
 }  // namespace twinblk

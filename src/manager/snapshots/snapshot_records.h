@@ -17,6 +17,8 @@ inline constexpr std::string_view kSnapshotKeyPrefix = "snapshots/";
 inline constexpr std::string_view kSnapshotRemovalKeyPrefix = "snapshot_removals/";
 inline constexpr std::string_view kSnapshotExportKeyPrefix = "snapshot_exports/";
 inline constexpr std::string_view kEndedExportKeyPrefix = "snapshot_export_removals/";
+inline constexpr std::string_view kScheduleKeyPrefix = "snapshot_schedules/";
+inline constexpr std::string_view kRemovalFenceKeyPrefix = "removal-fences/";
 
 struct SnapshotName {
   std::string volume;
@@ -73,5 +75,13 @@ Status require_verified_snapshots(const proto::VolumeRecord& volume);
 void record_undone_command(proto::VolumeRecord& volume, std::uint64_t command_id);
 // Fails if `operation` is such a call, or was bound before `volume` was created.
 Status validate_creating_command(const Operation& operation, const proto::VolumeRecord& volume);
+
+// Makes every command fail that was bound earlier and would create the snapshot or export `key`.
+// The transaction also writes the volume's record.
+void add_removal_fence(const std::string& key, Transaction& transaction);
+// Fails if one of `keys` may have been removed, or `volume` has received its name, since the
+// command was bound. The result holds for a transaction that compares the revision of `volume`.
+Future<Status> check_removal_fences(Operation& operation, proto::VolumeRecord volume,
+                                    std::vector<std::string> keys);
 
 }  // namespace twinblk

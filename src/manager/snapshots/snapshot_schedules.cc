@@ -18,7 +18,6 @@ namespace {
 namespace api = admin::v1;
 using Schedule = proto::SnapshotScheduleRecord;
 
-constexpr std::string_view kScheduleKeyPrefix = "snapshot_schedules/";
 constexpr std::string_view kTimePattern = "-00000000T000000Z";
 constexpr std::size_t kMaxNameLength = 64 - kTimePattern.size();
 constexpr std::uint64_t kMaxIntervalSeconds = 366ULL * 24 * 3600;
@@ -57,6 +56,8 @@ Future<Status> commit_schedule_change(Operation& operation, std::uint64_t volume
   if (view->volume().update_command_id() == operation.get_command_id()) {
     co_return Status();
   }
+  // A lift gives the volume the schedules of the verified history.
+  CO_RETURN_IF_ERROR(require_verified_snapshots(view->volume()));
   CO_RETURN_IF_ERROR(check_bound_update(operation, view->volume()));
   view->mutable_volume()->set_update_command_id(operation.get_command_id());
   co_return co_await commit_volume(operation, *view, std::move(transaction));
@@ -107,6 +108,7 @@ Future<Result<bool>> run_step(Operation& operation, const Schedule& schedule) {
   // The binding keeps the step from acting on another volume that has taken the name.
   api::CommandBinding binding;
   binding.set_command_id(operation.id);
+  binding.set_revision(context.cache.get_revision());
   binding.set_fence_revision(
       context.cache.get_entry_revision(make_command_fence_key(operation.id)));
   binding.set_metadata_generation(context.store.get_history().generation.generation());
@@ -117,7 +119,11 @@ Future<Result<bool>> run_step(Operation& operation, const Schedule& schedule) {
   const std::time_t now = get_unix_time();
   const std::string due_name = make_scheduled_name(schedule, get_interval_start(schedule, now));
   const std::vector<std::string> names = list_scheduled_snapshots(context, schedule, now);
-  if (names.empty() || names.back() < due_name) {
+  // Deletions come first, since a creation may fail or outlast the interval.
+  if (names.size() <= schedule.keep_count()) {
+    if (!names.empty() && names.back() >= due_name) {
+      co_return false;
+    }
     api::CreateSnapshotsRequest request;
     request.add_names(volume->name() + "@" + due_name);
     *request.mutable_binding() = binding;
@@ -125,9 +131,6 @@ Future<Result<bool>> run_step(Operation& operation, const Schedule& schedule) {
         co_await run_operation(operation.services, try_create_snapshots, request, kRunTimeout);
     CO_RETURN_IF_ERROR(created);
     co_return true;
-  }
-  if (names.size() <= schedule.keep_count()) {
-    co_return false;
   }
   api::DeleteSnapshotRequest request;
   request.set_name(volume->name() + "@" + names.front());
@@ -270,7 +273,7 @@ Future<Result<api::ListSnapshotSchedulesResponse>> try_list_snapshot_schedules(
   ManagerContext& context = operation.context;
   std::string prefix(kScheduleKeyPrefix);
   if (!request.volume_name().empty()) {
-    const Result<NamedVolume> volume = co_await read_named_volume(operation, request.volume_name());
+    const Result<NamedVolume> volume = co_await read_named_record(operation, request.volume_name());
     CO_RETURN_IF_ERROR(volume);
     prefix = make_schedule_key(volume->get_record().id(), "");
   }

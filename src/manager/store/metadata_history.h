@@ -34,7 +34,7 @@ std::string make_update_key(std::uint64_t volume_id, std::string_view field_name
 // generation. Its value is a revision of that generation.
 std::string make_deleted_name_key(std::string_view key);
 
-inline constexpr std::uint64_t kMaxGeneration = 1023;
+inline constexpr std::uint64_t kMaxGeneration = kGenerationLimit - 1;
 
 // The history records at one revision. All revisions include the generation's base.
 struct MetadataHistory {

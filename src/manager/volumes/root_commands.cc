@@ -121,6 +121,7 @@ Future<Result<admin::v1::Volume>> try_flatten_volume(
   Result<NamedVolume> volume = co_await read_named_volume(operation, request.name());
   CO_RETURN_IF_ERROR(volume);
   const proto::VolumeRecord& record = volume->get_record();
+  CO_RETURN_IF_ERROR(require_finished_salvage(volume->name, record));
   if (record.has_parent() && !record.should_flatten()) {
     const Status status = co_await start_flattening(operation, volume->view);
     CO_RETURN_IF_ERROR(status);

@@ -10,6 +10,7 @@
 #include "backend/root/root_client.h"
 #include "base/probe.h"
 #include "manager/placement/group_controller.h"
+#include "manager/restore/metadata_completeness.h"
 #include "manager/snapshots/snapshot_records.h"
 #include "manager/volumes/attachment.h"
 #include "manager/volumes/root_changes.h"
@@ -63,8 +64,7 @@ Future<Result<bool>> check_records_refer_to(ManagerContext& context, std::uint64
   };
   const std::vector<KeyValue> exports =
       context.store.get_replica().list_entries(std::string(kSnapshotExportKeyPrefix));
-  co_return context.store.get_history().generation.is_unverified() ||
-      !cache.get_unreadable_keys().empty() ||
+  co_return !require_complete_metadata(context).is_ok() ||
       std::ranges::any_of(std::views::values(cache.get_volumes()), is_clone) ||
       std::ranges::any_of(std::views::values(cache.get_image_table().get_images()), is_image) ||
       std::ranges::any_of(exports, may_be_export);

@@ -8,6 +8,7 @@
 #include "manager/volumes/attachment.h"
 #include "manager/volumes/root_changes.h"
 #include "manager/volumes/salvage_scan.h"
+#include "manager/volumes/salvage_size.h"
 #include "manager/volumes/unreadable_ranges.h"
 #include "manager/volumes/volume_catalog.h"
 #include "manager/volumes/volume_roots.h"
@@ -101,17 +102,20 @@ Future<Result<NamedVolume>> create_target(Operation& operation,
   }
   const Result<proto::Root> root = co_await read_source_root(operation, source);
   CO_RETURN_IF_ERROR(root);
+  const Result<std::uint64_t> size_bytes =
+      co_await find_salvage_size(operation.context, source, *root);
+  CO_RETURN_IF_ERROR(size_bytes);
   NamedVolume target;
   target.name.mutable_salvage()->set_source_name(source.name());
   target.name.mutable_salvage()->set_source_volume_id(source.id());
   target.name.mutable_salvage()->set_command_id(operation.get_command_id());
   proto::VolumeRecord& record = *target.view.mutable_volume();
   record.set_name(request.target_name());
-  record.set_size_bytes(source.size_bytes());
+  record.set_size_bytes(*size_bytes);
   record.set_paid_iops(source.paid_iops());
   record.set_weight(source.weight());
   record.set_limit_iops(source.limit_iops());
-  *record.mutable_parent() = make_parent(source, /*snapshot_id=*/0, source.size_bytes());
+  *record.mutable_parent() = make_parent(source, /*snapshot_id=*/0, *size_bytes);
   CO_RETURN_IF_ERROR(assign_root_group(operation, record));
   Transaction conditions;
   co_return co_await insert_volume(operation, std::move(target), std::move(conditions));

@@ -26,17 +26,23 @@ Future<bool> send_view(ManagerContext& context, proto::VolumeView view, std::str
 Future<> deliver_change(Operation& operation, proto::VolumeView view, std::string host);
 
 // A linearizable read. Fails with kNotFound if the name does not exist, or denotes another volume
-// than in an earlier attempt of `operation`.
+// than in an earlier attempt of `operation`. Fails with kTimeout, so that the command waits, until
+// the conversion has given a released version's volume its root.
 Future<Result<NamedVolume>> read_named_volume(Operation& operation, std::string name);
+// The same without that wait, for a command that uses neither the root nor the lower layers.
+Future<Result<NamedVolume>> read_named_record(Operation& operation, std::string name);
 
 // Allocates an id and stores both records. Fails with kConflict if the name exists, or if one of
 // the `conditions` fails. A parent without a snapshot id gets make_salvage_snapshot_id().
 Future<Result<NamedVolume>> insert_volume(Operation& operation, NamedVolume volume,
                                           Transaction conditions);
-// Deletes a detached volume and its name. Fails with kConflict if `record` has changed.
+// Deletes a detached volume and its name, and does nothing if it is hidden already. Fails with
+// kConflict if `record` has changed.
 Future<Status> delete_volume_record(Operation& operation, const proto::VolumeRecord& record);
 
 bool is_salvage_in_progress(const proto::NameRecord& name, const proto::VolumeRecord& record);
+// Fails with kFailedPrecondition while is_salvage_in_progress().
+Status require_finished_salvage(const proto::NameRecord& name, const proto::VolumeRecord& record);
 // `action` is the command's verb, for the error.
 Status require_detached(const proto::VolumeRecord& volume, std::string_view action);
 Status require_unprotected(const proto::VolumeRecord& volume, std::string_view action);

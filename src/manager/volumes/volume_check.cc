@@ -60,12 +60,6 @@ Future<Result<admin::v1::VolumeCheck>> try_check_volume(
   const Result<NamedVolume> volume = co_await read_named_volume(operation, request.name());
   CO_RETURN_IF_ERROR(volume);
   const proto::VolumeRecord& record = volume->get_record();
-  if (record.root_group_id() == 0 || operation.context.volume_roots == nullptr) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "volume {} is not on the stripe backend, so it has no map to check; the "
-                         "storage nodes scrub its blocks",
-                         record.name());
-  }
   ManagerContext& context = operation.context;
   stripe::GroupDirectory& groups = context.volume_roots->get_groups();
   operation.pending_step = fmt::format("the check of volume {} has not finished", record.name());

@@ -13,10 +13,7 @@ Status validate_rename(const Operation& operation, const NamedVolume& volume) {
   // The name is part of the export's socket paths and URI.
   RETURN_IF_ERROR(require_detached(record, "rename"));
   RETURN_IF_ERROR(check_bound_update(operation, record));
-  if (is_salvage_in_progress(volume.name, record)) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "volume {} is an incomplete copy; finish its salvage first", record.name());
-  }
+  RETURN_IF_ERROR(require_finished_salvage(volume.name, record));
   // The restore that lifts a refusal would bring the former name back.
   if (is_unverified(record)) {
     return make_error(ErrorCode::kRefused, "volume {} is refused: {}", record.name(),

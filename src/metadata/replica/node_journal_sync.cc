@@ -194,6 +194,9 @@ proto::RestoreReportRequest NodeJournal::make_report() const {
     const std::map<std::uint64_t, std::uint64_t> epochs = options_.list_log_epochs();
     report.mutable_log_epochs()->insert(epochs.begin(), epochs.end());
   }
+  if (options_.describe_device) {
+    report.set_max_stored_generation(options_.describe_device().max_generation());
+  }
   return report;
 }
 

@@ -78,9 +78,12 @@ Result<Message<proto::FrozenInventory>> FrozenChunkService::describe_stores(
   }
   for (const std::uint64_t object_id : request.object_ids()) {
     BlockVersion version;
+    std::uint64_t data_end_block = 0;
     for (const FrozenStore* store : stores) {
       version = std::max(version, store->find_latest_version(object_id));
+      data_end_block = std::max(data_end_block, store->find_data_end_block(object_id));
     }
+    inventory.add_data_end_blocks(data_end_block);
     proto::ChunkVersion& added = *inventory.add_latest_versions();
     added.set_epoch(version.epoch);
     added.set_batch_number(version.batch_number);

@@ -1,0 +1,61 @@
+// An operator gives up the lift of a refusal whose state directories are lost.
+
+#include "journal_loss_fixture.h"
+#include "manager/store/metadata_history.h"
+
+namespace twinblk {
+namespace {
+
+class AbandonedRefusalTest : public JournalLossFixture {
+ protected:
+  bool is_generation_unverified() {
+    const KeyValue entry = cluster->get_metadata_server().read_key(kGenerationKey);
+    return parse_record<proto::GenerationRecord>(entry)->is_unverified();
+  }
+};
+
+TEST_F(AbandonedRefusalTest, GenerationIsVerifiedAndRefusedVolumeCanStillBeSalvaged) {
+  start_cluster();
+  apply_command(&Manager::destage_volume, "source");
+  take_backup();
+  ASSERT_NO_FATAL_FAILURE(refuse_volumes());
+  EXPECT_EQ(restore_backup(), 1);
+  ASSERT_TRUE(is_generation_unverified());
+
+  restore_request.set_abandon_refusals(true);
+  EXPECT_EQ(restore_backup(), 1);
+  EXPECT_FALSE(is_generation_unverified());
+  auto salvage = make_request<admin::v1::SalvageVolumeRequest>("source");
+  salvage.set_target_name("copy");
+  ASSERT_OK(get_status(run_command(&Manager::salvage_volume, salvage)));
+  attach_volume("copy", "host1");
+  EXPECT_EQ(read_blocks("copy", {0, 256}), 1);
+}
+
+TEST_F(AbandonedRefusalTest, RefusalThatCanBeLiftedIsLifted) {
+  start_cluster();
+  take_backup();
+  ASSERT_NO_FATAL_FAILURE(refuse_volumes());
+  restore_request.set_abandon_refusals(true);
+  ASSERT_NO_FATAL_FAILURE(lift_refusal());
+  attach_volume("source", "host1");
+  EXPECT_EQ(read_blocks("source", {0, 256}), 1);
+}
+
+TEST_F(AbandonedRefusalTest, RestoreDoesNotAbandonItsOwnRefusal) {
+  start_cluster();
+  take_backup();
+  restart_cluster([this] {
+    erase_etcd();
+    exchange_journals();
+  });
+  restore_request.set_abandon_refusals(true);
+  EXPECT_EQ(run_command(&Manager::restore_metadata, restore_request).get_status().get_code(),
+            ErrorCode::kFailedPrecondition);
+  restore_request.clear_abandon_refusals();
+  EXPECT_EQ(restore_backup(), 1);
+  ASSERT_NO_FATAL_FAILURE(lift_refusal());
+}
+
+}  // namespace
+}  // namespace twinblk

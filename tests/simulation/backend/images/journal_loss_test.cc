@@ -1,0 +1,52 @@
+// I22: what the drives store outlasts a restore that knows only an old backup.
+
+#include "journal_loss_fixture.h"
+
+namespace twinblk {
+namespace {
+
+namespace api = admin::v1;
+using JournalLossTest = JournalLossFixture;
+
+TEST_F(JournalLossTest, RestoreDoesNotRepeatAGenerationThatOnlyTheDrivesShow) {
+  start_cluster();
+  apply_command(&Manager::detach_volume, "source");
+  take_backup();
+  restart_cluster([this] { erase_etcd(); });
+  ASSERT_EQ(restore_backup(), 0);
+  // It never has a lease or a log, so its root is the only trace of the generation.
+  const std::uint64_t earlier_id = create_volume("earlier");
+
+  ASSERT_NO_FATAL_FAILURE(refuse_volumes());
+  ASSERT_GT(create_volume("later"), earlier_id);
+  apply_command(&Manager::delete_volume, "later");
+  ASSERT_NO_FATAL_FAILURE(lift_refusal());
+  attach_volume("earlier", "host1");
+  EXPECT_EQ(read_blocks("earlier", {0, 256}), 0);
+}
+
+TEST_F(JournalLossTest, SalvageIncludesTheBlocksBeyondTheSizeInTheBackup) {
+  constexpr BlockRange kLastRange{3 * kGiB / kBlockSize, 8};
+  start_cluster();
+  take_backup();
+  auto update = make_request<api::UpdateVolumeRequest>("source");
+  update.set_size_bytes(kLastRange.get_end() * kBlockSize);
+  ASSERT_OK(get_status(run_command(&Manager::update_volume, update)));
+  write_blocks("source", {5000, 8}, 2);
+  write_blocks("source", kLastRange, 3);
+  apply_command(&Manager::destage_volume, "source");
+
+  ASSERT_NO_FATAL_FAILURE(refuse_volumes());
+  auto salvage = make_request<api::SalvageVolumeRequest>("source");
+  salvage.set_target_name("copy");
+  const Result<api::Volume> copy = run_command(&Manager::salvage_volume, salvage);
+  ASSERT_OK(get_status(copy));
+  ASSERT_EQ(copy->size_bytes(), update.size_bytes());
+  attach_volume("copy", "host1");
+  EXPECT_EQ(read_blocks("copy", {0, 256}), 1);
+  EXPECT_EQ(read_blocks("copy", {5000, 8}), 2);
+  EXPECT_EQ(read_blocks("copy", kLastRange), 3);
+}
+
+}  // namespace
+}  // namespace twinblk
