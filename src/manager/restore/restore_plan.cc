@@ -683,8 +683,11 @@ class RestorePlanner {
       cluster->set_next_volume_id(cluster->first_volume_id());
     }
     const std::uint64_t prefix = cluster->next_volume_id() >> kVolumeCounterBits;
+    // Only a node that is absent may know that an earlier restore began the same generation.
+    const std::uint64_t random_offset =
+        general_cause_.empty() ? 0 : input_.restore_id % (1U << (kIdGenerationShift - 1));
     const std::uint64_t end_id =
-        (prefix << kVolumeCounterBits) + (generation_ << kIdGenerationShift);
+        (prefix << kVolumeCounterBits) + (generation_ << kIdGenerationShift) + random_offset;
     ids.push_back(end_id);
     std::uint64_t next_id = cluster->next_volume_id();
     for (const std::uint64_t volume_id : ids) {

@@ -75,6 +75,8 @@ class MetadataCache {
   void set_revocation_observer(std::function<void(std::set<std::string>)> observer) {
     revocation_observer_ = std::move(observer);
   }
+  // Passes the record to that observer, unless it has had a later one.
+  Status apply_revocations(const KeyValue& entry);
 
  private:
   struct Records {
@@ -100,7 +102,6 @@ class MetadataCache {
   Status apply_volume(const KeyValue& entry);
   Status apply_image(const KeyValue& entry);
   void record_removal(std::uint64_t id);
-  Status apply_revocations(const KeyValue& entry);
   Status apply_node(const KeyValue& entry);
 
   EventLoop& loop_;

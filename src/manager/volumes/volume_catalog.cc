@@ -179,6 +179,13 @@ Status require_unprotected(const proto::VolumeRecord& volume, std::string_view a
 }
 
 Future<Result<NamedVolume>> read_named_volume(Operation& operation, std::string name) {
+  Result<NamedVolume> volume = co_await read_named_record(operation, std::move(name));
+  CO_RETURN_IF_ERROR(volume);
+  CO_RETURN_IF_ERROR(require_converted_root(operation.context, volume->get_record()));
+  co_return std::move(volume);
+}
+
+Future<Result<NamedVolume>> read_named_record(Operation& operation, std::string name) {
   CO_RETURN_IF_ERROR(validate_name("volume", name));
   RecordStore& records = operation.context.records;
   Result<proto::NameRecord> name_record =
@@ -232,6 +239,14 @@ bool is_salvage_in_progress(const proto::NameRecord& name, const proto::VolumeRe
          record.attachment().generation() == 0;
 }
 
+Status require_finished_salvage(const proto::NameRecord& name, const proto::VolumeRecord& record) {
+  if (is_salvage_in_progress(name, record)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume {} is an incomplete copy; finish its salvage first", record.name());
+  }
+  return {};
+}
+
 std::string make_nbd_uri(std::string_view volume_name, std::string_view socket_path) {
   return fmt::format("nbd+unix:///{}?socket={}", encode_uri_text(volume_name),
                      encode_uri_text(socket_path));
@@ -269,6 +284,8 @@ admin::v1::Volume describe_volume(const proto::NameRecord& name,
     volume.set_state("refused");
   } else if (is_salvage_in_progress(name, record)) {
     volume.set_state("salvaging");
+  } else if (record.parent().is_incomplete() && record.attachment().host().empty()) {
+    volume.set_state("incomplete");
   } else if (record.migration().phase() == proto::Migration::PREPARED ||
              record.migration().phase() == proto::Migration::RETURNING) {
     volume.set_state("migrating");
@@ -387,7 +404,7 @@ Future<Result<admin::v1::Volume>> try_create_volume(Operation& operation,
 
 Future<Result<admin::v1::Volume>> try_show_volume(Operation& operation,
                                                   const admin::v1::ShowVolumeRequest& request) {
-  const Result<NamedVolume> volume = co_await read_named_volume(operation, request.name());
+  const Result<NamedVolume> volume = co_await read_named_record(operation, request.name());
   CO_RETURN_IF_ERROR(volume);
   operation.pending_step = "the volume's hosts have not answered";
   const VolumeHealth health = co_await check_volume_health(operation.context, volume->get_record());
@@ -469,7 +486,7 @@ Future<> deliver_change(Operation& operation, proto::VolumeView view, std::strin
 
 Future<Result<admin::v1::Volume>> try_update_volume(Operation& operation,
                                                     const admin::v1::UpdateVolumeRequest& request) {
-  const Result<NamedVolume> volume = co_await read_named_volume(operation, request.name());
+  const Result<NamedVolume> volume = co_await read_named_record(operation, request.name());
   CO_RETURN_IF_ERROR(volume);
   proto::VolumeRecord record = volume->get_record();
   CO_RETURN_IF_ERROR(apply_update(record, request));
@@ -507,6 +524,11 @@ Future<Result<admin::v1::Volume>> try_update_volume(Operation& operation,
 }
 
 Future<Status> delete_volume_record(Operation& operation, const proto::VolumeRecord& record) {
+  // Another volume may have the name of a hidden one. Any other change of the name's owner also
+  // changes `record`, whose revision the transaction compares.
+  if (is_hidden(record)) {
+    co_return Status();
+  }
   Transaction transaction;
   operation.add_fence_comparison(transaction);
   transaction.mutations.push_back({make_name_key(record.name()), std::nullopt});
@@ -528,7 +550,6 @@ Future<Result<admin::v1::DeleteVolumeResponse>> try_delete_volume(
     const proto::VolumeRecord& record = volume->get_record();
     CO_RETURN_IF_ERROR(require_unprotected(record, "delete"));
     CO_RETURN_IF_ERROR(require_detached(record, "delete"));
-    CO_RETURN_IF_ERROR(require_converted_root(operation.context, record));
     CO_RETURN_IF_ERROR(check_attachment_generation(operation, record));
     const Status status = co_await delete_volume_record(operation, record);
     CO_RETURN_IF_ERROR(status);

@@ -18,6 +18,7 @@ class JournalLossFixture : public CloneFixture {
     const auto response = simulator.run_until_ready(
         cluster->call_manager_with_retries(&Manager::restore_metadata, restore_request, kTimeout));
     require_success(response.get_status());
+    generation = response->generation();
     simulator.run_for(5s);
     return response->refused_volumes_size();
   }
@@ -74,6 +75,7 @@ class JournalLossFixture : public CloneFixture {
   }
 
   admin::v1::RestoreMetadataRequest restore_request;
+  std::uint64_t generation = 0;  // Of the latest restore.
   std::map<std::string, std::vector<std::string>> absent_journals;
 };
 

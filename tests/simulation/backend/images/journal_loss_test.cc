@@ -18,6 +18,7 @@ TEST_F(JournalLossTest, RestoreDoesNotRepeatAGenerationThatOnlyTheDrivesShow) {
   const std::uint64_t earlier_id = create_volume("earlier");
 
   ASSERT_NO_FATAL_FAILURE(refuse_volumes());
+  EXPECT_EQ(generation, 2);
   ASSERT_GT(create_volume("later"), earlier_id);
   apply_command(&Manager::delete_volume, "later");
   ASSERT_NO_FATAL_FAILURE(lift_refusal());
