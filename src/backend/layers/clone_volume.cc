@@ -106,7 +106,8 @@ Future<CloneVolume::ReadResult> CloneVolume::read(BlockRange range) {
 
 Future<CloneVolume::ReadResult> CloneVolume::read_image(BlockRange range) {
   ReadResult extents = co_await image_->read(range);
-  if (!extents.is_ok() && image_range_.count == 0) {
+  // The parent may be gone, and a discard after its removal leaves a block unwritten.
+  if (image_range_.count == 0) {
     COUNT_PROBE("image.read_repeated_after_flatten");
     extents = co_await object_->read(range);
   }

@@ -85,6 +85,17 @@ TEST_F(CloneVolumeTest, B10ReadThatSpansTheEndOfAFlattenReturnsTheCopiedBlock) {
   EXPECT_FALSE(read.get_value()->at(0).is_zero());
 }
 
+TEST_F(CloneVolumeTest, ReadThatSpansTheEndOfAFlattenAndADiscardReturnsNoInheritedBlock) {
+  Future<Result<Extents>> read = clone.read({0, 1});
+  run_ready_coroutines();
+  clone.drop_image();
+  object->answer_read(Extents{{{0, 1}, {}, true}});
+  image->answer_read(make_data_block());
+  object->answer_read(Extents{{{0, 1}, {}, true}});
+  ASSERT_TRUE(read.is_ready());
+  EXPECT_TRUE(read.get_value()->at(0).is_zero());
+}
+
 TEST_F(CloneVolumeTest, B5MissingParentThatIsStillNeededIsAnError) {
   Future<Result<Extents>> read = clone.read({0, 1});
   object->answer_read(Extents{{{0, 1}, {}, true}});

@@ -23,6 +23,10 @@ Future<Result<Value>> OwnLayers::query_both_layers(
     Future<Result<Value>> upper_query = (volume_.*query)(range);
     Result<Value> value = co_await upper_query;
     CO_RETURN_IF_ERROR(value);
+    // A discard after the layer's removal leaves a block unwritten.
+    if (!volume_.get_root().has_legacy_layer()) {
+      co_return co_await (volume_.*query)(range);
+    }
     Future<Result<Value>> lower_query = add_lower_layer(*std::move(value), range, layer, payer_);
     value = co_await lower_query;
     // Flattening frees a legacy block only after the commit that has copied it.

@@ -27,7 +27,7 @@ using UnaryReactor = grpc::ServerUnaryReactor;
 // Above the 3,000 attachments of a mass boot.
 constexpr std::size_t kMaxCallCount = 10'000;
 // A backup of the metadata.
-constexpr int kMaxRequestBytes = 128 * kMiB;
+constexpr int kMaxRequestBytes = kGiB;
 constexpr int kMinClientPingIntervalMs = 200;
 // Pings end the calls of a client that was cut off.
 constexpr int kPingIntervalMs = 10'000;

@@ -1,11 +1,14 @@
 """Commands and restores that meet a release's unconverted records."""
 
+import tomllib
 from collections.abc import Iterator
-from pathlib import Path
 
+import grpc
 import pytest
+from google.protobuf.empty_pb2 import Empty  # type: ignore[import]
+from google.protobuf.unknown_fields import UnknownFieldSet  # type: ignore[import]
 
-from local_cluster import MIB, LocalCluster, Volume, wait_until
+from local_cluster import COMMAND_TIMEOUT_SECONDS, MIB, LocalCluster, Volume, wait_until
 from nbd_client import verify_bytes, write_bytes
 from upgrade_fixture import BACKUP_NAME, use_archived_machine
 from upgraded_cluster import NodeProcesses, UpgradedCluster
@@ -52,7 +55,7 @@ def refuse_volumes(cluster: LocalCluster, processes: NodeProcesses) -> None:
 def lift_refusal(cluster: LocalCluster, processes: NodeProcesses) -> None:
     stop_nodes(processes)
     for path in cluster.directory.glob("*/data/*.absent"):
-        path.replace(Path(path).with_suffix(".journal"))
+        path.replace(path.with_suffix(".journal"))
     start_nodes(processes)
     wait_until(lambda: read_status(cluster), "a manager runs")
     assert restore_backup(cluster) == []
@@ -137,3 +140,37 @@ def test_abandoned_refusal_ends_the_conversion(upgraded: UpgradedCluster) -> Non
         upgraded.models = {"copy": upgraded.models["template"]}
         upgraded.verify_conversion()
         verify_lifted_volumes(upgraded)
+
+
+def append_to_etcd_value(cluster: LocalCluster, key: bytes, suffix: bytes) -> None:
+    """Uses etcd's own API, with a manager's certificate. Each field is shorter than 128 bytes."""
+    def encode_field(number: int, value: bytes) -> bytes:
+        return bytes([number << 3 | 2, len(value)]) + value
+
+    def decode_field(number: int, message: bytes) -> bytes:
+        fields = UnknownFieldSet(Empty.FromString(message))
+        return bytes(next(field.data for field in fields if field.field_number == number))
+
+    directory = cluster.directory / "manager0"
+    (endpoint,) = tomllib.loads((directory / "node.toml").read_text())["etcd"]
+    credentials = grpc.ssl_channel_credentials(
+        *((directory / name).read_bytes() for name in ("../ca.crt", "node.key", "node.crt")))
+    options = [("grpc.ssl_target_name_override", endpoint["name"]), ("grpc.enable_http_proxy", 0)]
+    with grpc.secure_channel(endpoint["address"], credentials, options) as channel:
+        response = channel.unary_unary("/etcdserverpb.KV/Range")(
+            encode_field(1, key), timeout=COMMAND_TIMEOUT_SECONDS, wait_for_ready=True)
+        value = decode_field(5, decode_field(2, response)) + suffix
+        channel.unary_unary("/etcdserverpb.KV/Put")(
+            encode_field(1, key) + encode_field(2, value), timeout=COMMAND_TIMEOUT_SECONDS)
+
+
+def test_refusal_by_a_release_does_not_block_the_conversion(upgraded: UpgradedCluster) -> None:
+    cluster = upgraded.cluster
+    upgraded.create_node_files()
+    cluster.start_node("etcd0")
+    # GenerationRecord.is_unverified, which outlasts the deletion of the refused volumes.
+    append_to_etcd_value(cluster, b"history/generation", b"\x50\x01")
+    cluster.run("cluster", "up", cluster.directory)
+    upgraded.verify_conversion()
+    upgraded.open_volumes()
+    upgraded.verify_contents()
