@@ -8,31 +8,12 @@
 #include "backend/api/read_only_volume.h"
 #include "backend/conversion/chunk_client.h"
 #include "backend/conversion/frozen_store.h"
+#include "backend/conversion/image_layout.h"
 
 namespace twinblk::conversion {
 namespace {
 
-// An image's segments rotate over up to 64 chunks of 4 MiB, whatever the size of a chunk is.
-constexpr std::uint64_t kSegmentBlockCount = 64 * kKiB / kBlockSize;
-constexpr std::uint64_t kSegmentsPerChunk = 64;
-constexpr std::uint8_t kMaxExponent = 6;
 constexpr std::size_t kMaxConcurrentReadCount = 32;
-
-// Returns where the object has the longest prefix of `range` that is consecutive there.
-BlockRange map_to_object(const std::string& exponents, BlockRange range) {
-  const std::uint64_t region = range.first / kImageRegionBlockCount;
-  if (region >= exponents.size() || exponents[region] == 0) {
-    return range.intersect({region * kImageRegionBlockCount, kImageRegionBlockCount});
-  }
-  const std::uint64_t width =
-      std::uint64_t{1} << std::min(static_cast<std::uint8_t>(exponents[region]), kMaxExponent);
-  const std::uint64_t segment = range.first / kSegmentBlockCount;
-  const std::uint64_t position = segment % (width * kSegmentsPerChunk);
-  const std::uint64_t mapped =
-      segment - position + position % width * kSegmentsPerChunk + position / width;
-  const std::uint64_t offset = range.first % kSegmentBlockCount;
-  return {mapped * kSegmentBlockCount + offset, std::min(range.count, kSegmentBlockCount - offset)};
-}
 
 void append_range(std::vector<BlockRange>& ranges, BlockRange range) {
   if (ranges.empty() || ranges.back().get_end() != range.first) {

@@ -6,6 +6,8 @@
 #include <utility>
 
 #include "backend/api/extents.h"
+#include "backend/conversion/chunk_format.h"
+#include "backend/conversion/image_layout.h"
 #include "base/block_ranges.h"
 #include "base/probe.h"
 #include "metadata/lease/root_lease_transitions.h"
@@ -80,10 +82,16 @@ Future<Status> FlattenJob::flatten_layer() {
   Pass pass{.is_legacy_layer = root_.legacy_layer.has_value()};
   BlockRange range;
   proto::RootChanges removal;
+  std::uint64_t window_block_count = kWindowBlockCount;
   if (pass.is_legacy_layer) {
     pass.source = scope_.context.backend.open_legacy_layer(*root_.legacy_layer);
     const std::uint64_t end = root_.legacy_layer->block_count();
-    const std::uint64_t first = std::min(scope_.metadata.get_record().converted_block_count(), end);
+    std::uint64_t first = std::min(scope_.metadata.get_record().converted_block_count(), end);
+    pass.stripe_exponents = root_.legacy_layer->stripe_exponents();
+    if (!pass.stripe_exponents.empty()) {
+      window_block_count = conversion::kImageRegionBlockCount;
+      first -= first % window_block_count;
+    }
     range = {first, end - first};
     removal.set_removes_legacy_layer(true);
   } else {
@@ -93,9 +101,9 @@ Future<Status> FlattenJob::flatten_layer() {
     range = {0, parent.block_count()};
     removal.set_removes_parent(true);
   }
-  for (std::uint64_t first = range.first; first < range.get_end(); first += kWindowBlockCount) {
+  for (std::uint64_t first = range.first; first < range.get_end(); first += window_block_count) {
     remaining_block_count_ = range.get_end() - first;
-    const BlockRange window = range.intersect({first, kWindowBlockCount});
+    const BlockRange window = range.intersect({first, window_block_count});
     const Status status = co_await copy_window(pass, window);
     CO_RETURN_IF_ERROR(status);
   }
@@ -134,7 +142,7 @@ Future<Result<std::vector<BlockRange>>> FlattenJob::plan_reads(Pass& pass, Block
       reads.push_back(range.intersect({first, kMaxReadBlockCount}));
     }
   }
-  co_return reads;
+  co_return conversion::sort_by_object_block(pass.stripe_exponents, reads);
 }
 
 Future<Status> FlattenJob::copy_window(Pass& pass, BlockRange window) {
@@ -156,7 +164,8 @@ Future<Status> FlattenJob::copy_window(Pass& pass, BlockRange window) {
       CO_RETURN_IF_ERROR(status);
     }
     if (pass.buffered_block_count >= max_block_count) {
-      const Status status = co_await write_extents(pass, std::prev(range)->get_end());
+      const BlockRange last = conversion::map_to_object(pass.stripe_exponents, *std::prev(range));
+      const Status status = co_await write_extents(pass, last.get_end());
       CO_RETURN_IF_ERROR(status);
     }
   }
@@ -193,8 +202,9 @@ Future<Status> FlattenJob::read_range(Pass& pass, BlockRange range) {
     co_return co_await read_range(pass, second_half);
   }
   COUNT_PROBE("host.flatten_skipped_block");
-  if (range.first < pass.first_unreadable_block) {
-    pass.first_unreadable_block = range.first;
+  if (const std::uint64_t block = conversion::map_to_object(pass.stripe_exponents, range).first;
+      block < pass.first_unreadable_block) {
+    pass.first_unreadable_block = block;
     pass.read_error =
         make_error(code, "inherited block={} is unreadable: {}", range.first, extents.get_status());
   }
@@ -241,6 +251,10 @@ Future<> FlattenJob::update_record(RootState root, std::uint64_t converted_block
   proto::UpdateLeaseRequest request;
   request.mutable_remove_layers()->set_removes_legacy_layer(!root.legacy_layer);
   request.mutable_remove_layers()->set_removes_parent(!root.parent);
+  if (root.legacy_layer && !root.legacy_layer->stripe_exponents().empty()) {
+    request.mutable_remove_layers()->set_converted_object_block_count(converted_block_count);
+    converted_block_count -= converted_block_count % conversion::kImageRegionBlockCount;
+  }
   request.mutable_remove_layers()->set_converted_block_count(converted_block_count);
   while (true) {
     const auto record = co_await scope_.update_lease(request, Sequence{0});

@@ -4,6 +4,7 @@
 #include <functional>
 #include <limits>
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "backend/api/committing_volume.h"
@@ -29,6 +30,9 @@ class FlattenJob {
   struct Pass {
     std::unique_ptr<BackendVolume> source;
     bool is_legacy_layer = false;
+    // Of an image. Its blocks are copied in the order of its object, so that chunks become free one
+    // by one. copied_end and first_unreadable_block are blocks of that object.
+    std::string stripe_exponents;
     std::vector<Extent> extents;  // Read, but not yet written.
     std::uint64_t buffered_block_count = 0;
     std::uint64_t copied_end = 0;  // No earlier block needs the layer.
@@ -46,7 +50,7 @@ class FlattenJob {
   // Skips unreadable blocks, and records the first.
   Future<Status> read_range(Pass& pass, BlockRange range);
   void add_extent(Pass& pass, Extent extent) const;
-  // Requires that everything before `end_block` was read.
+  // Requires that everything before `end_block` of the object was read.
   Future<Status> write_extents(Pass& pass, std::uint64_t end_block);
   Future<> report_progress(Pass& pass);
   Future<> update_record(RootState root, std::uint64_t converted_block_count);

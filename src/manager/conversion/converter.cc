@@ -59,7 +59,8 @@ std::uint64_t count_converted_blocks(const proto::VolumeRecord& volume) {
   }
   const std::uint64_t alignment =
       volume.legacy_layer().stripe_exponents().empty() ? 1 : conversion::kImageRegionBlockCount;
-  return volume.converted_block_count() / alignment * alignment;
+  return std::max(volume.converted_block_count() / alignment * alignment,
+                  volume.converted_object_block_count());
 }
 
 void add_problem(RedundancyReport& report, RedundancyLevel level, std::string description) {

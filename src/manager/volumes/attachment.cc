@@ -295,7 +295,7 @@ Future<Result<admin::v1::AttachVolumeResponse>> try_attach_any_volume(
 
 Future<Result<admin::v1::Volume>> try_detach_volume(Operation& operation,
                                                     const admin::v1::DetachVolumeRequest& request) {
-  Result<NamedVolume> volume = co_await read_named_volume(operation, request.name());
+  Result<NamedVolume> volume = co_await read_named_record(operation, request.name());
   CO_RETURN_IF_ERROR(volume);
   const proto::VolumeRecord& record = volume->get_record();
   const Result<bool> needs_change = check_attachment(operation, record, "");

@@ -81,6 +81,8 @@ void remove_layers(proto::VolumeRecord& record,
   record.set_takeover_count(0);
   record.set_converted_block_count(
       std::max(record.converted_block_count(), transition.converted_block_count()));
+  record.set_converted_object_block_count(
+      std::max(record.converted_object_block_count(), transition.converted_object_block_count()));
   if (transition.removes_legacy_layer()) {
     record.clear_legacy_layer();
   }
