@@ -746,7 +746,7 @@ class RestorePlanner {
                         general_cause_);
     }
     if (!refusals_.empty() && plan_.values.contains(conversion::kChunkPlacementKey)) {
-      plan_.values[kAbandonedObjectsKey] = "1";
+      plan_.values.emplace(kAbandonedObjectsKey, "1");
     }
     refusals_.clear();
     return {};
