@@ -23,7 +23,7 @@ inline constexpr std::uint64_t kEncryptionFeature = 8;
 inline constexpr std::uint64_t kLossFeature = 16;
 
 // Each key takes about 95 bytes of a root, and may leave one undersized stripe.
-inline constexpr int kMaxRootKeyCount = 48;
+inline constexpr int kMaxRootKeyCount = 64;
 
 inline void set_required_features(proto::Root& root) {
   root.set_required_features(

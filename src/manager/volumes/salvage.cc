@@ -10,6 +10,7 @@
 #include "manager/volumes/attachment.h"
 #include "manager/volumes/root_changes.h"
 #include "manager/volumes/salvage_scan.h"
+#include "manager/volumes/salvage_size.h"
 #include "manager/volumes/unreadable_ranges.h"
 #include "manager/volumes/volume_catalog.h"
 #include "manager/volumes/volume_roots.h"
@@ -157,19 +158,24 @@ Future<Result<NamedVolume>> create_target(Operation& operation,
                                           const admin::v1::SalvageVolumeRequest& request,
                                           const proto::VolumeRecord& source,
                                           const SourceState& state) {
+  Result<std::uint64_t> size_bytes = source.size_bytes();
+  if (!state.needs_full_copy) {
+    size_bytes = co_await find_salvage_size(operation.context, source, *state.root);
+    CO_RETURN_IF_ERROR(size_bytes);
+  }
   NamedVolume target;
   target.name.mutable_salvage()->set_source_name(source.name());
   target.name.mutable_salvage()->set_source_volume_id(source.id());
   target.name.mutable_salvage()->set_command_id(operation.get_command_id());
   proto::VolumeRecord& record = *target.view.mutable_volume();
   record.set_name(request.target_name());
-  record.set_size_bytes(source.size_bytes());
+  record.set_size_bytes(*size_bytes);
   record.set_paid_iops(source.paid_iops());
   record.set_weight(source.weight());
   record.set_limit_iops(source.limit_iops());
   target.name.mutable_salvage()->set_is_full_copy(state.needs_full_copy);
   if (!state.needs_full_copy) {
-    *record.mutable_parent() = make_parent(source, /*snapshot_id=*/0, source.size_bytes());
+    *record.mutable_parent() = make_parent(source, /*snapshot_id=*/0, *size_bytes);
   } else if (!list_source_keys(source, state).empty()) {
     const Result<std::uint64_t> master_key_id = co_await select_master_key(operation.context);
     CO_RETURN_IF_ERROR(master_key_id);
