@@ -1,11 +1,13 @@
-# A clone's reads wait while the managers and one storage node are down
+# A clone's reads waited while the managers and one storage node were down
 
-**Found by** a tester, on real processes. **Open.**
+**Found by** a tester, on real processes, and again by an independent tester (a model; part: record) with `clone_read_waits_without_managers`.
 
-A reader of a snapshot loads the parent's root again only after a stripe is gone, which collection causes. That read needs every
-in-sync replica of the root, and only a manager evicts a dead one. Either fault alone causes no wait.
+**Cause.** A reader of a snapshot loads the parent's root again after a stripe is gone. That read needed every in-sync replica, and only a
+manager evicts a dead one. Either fault alone caused no wait.
 
-**Idea, not tried.** A snapshot's contents are the same under every root that has it, so any replica's newer root would do for this
-reader. Only the answer "the root lacks the snapshot" needs all of them.
+**Fix.** A snapshot has the same blocks under every root that has it. So if the replicas have not all answered after 20 ms, the reader takes
+any newer root from any one of them, even one whose commit is in progress. It never goes back to a lower one. The first load, the answer that
+the snapshot is gone, and a final error still need all replicas. The draft in b4f00dad wanted two replicas and waited 0.5 s for each load.
 
-**Test.** `CollectedParentIsReadWithoutManagersAndOneStorageNode` is an expected failure.
+**Tests.** `CollectedParentIsReadWithoutManagersAndOneStorageNode` was an expected failure. `ReadsNeedNeitherTheManagersNorOneStorageNode`
+failed before.

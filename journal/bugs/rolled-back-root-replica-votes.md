@@ -16,12 +16,11 @@ constructed from the code, each reproduce that in under 30 ms.
 | Skip unless the source's shard has a load error | By reading: a shard cannot recognize a missing mount, or a drive that moved to another shard |
 | Chosen: the replica never skips, as in the model check. The manager evicts a member whose node runs with a new drive, no unloadable drive and no silent shard | All tests pass |
 
-**The second schedule is open.** Two fixes passed its test, which is in 325b60fc, and both were removed with that test.
+**The second schedule** is fixed now; see [rolled-back-root-replicas-stay-stale.md](rolled-back-root-replicas-stay-stale.md). Two earlier fixes passed its test, and both were removed with that test.
 
 | Fix | Tests that then failed |
 |---|---|
 | 325b60fc: merge all active members after each version of the group | `MoveUnderLoadOtherSeedTest`, `CatchUpBetweenEquallySlowDevices*`, `ReservationsHoldOnDisksWithQuota/Writes` |
 | b187ad4a: merge each once in a drive's session. It misses a source that gains newer roots later | `FlattenRateTest`, `GoodputReturnsAfterFaults`, `FullBackendFaultTest/6` |
 
-The merges write little, so the cause is probably the changed schedule: the product has no margin in those tests. Give it that margin, and then restore the first fix.
-Unfinished changes towards it are in b4f00dad (drives and exports) and 9a335100 (rates).
+The merges write little, so the cause is probably the changed schedule: the product has no margin in those tests.

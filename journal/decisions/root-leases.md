@@ -75,7 +75,7 @@ Each of these made the named test fail.
 | The guest's reads keep the former parent | `B6ConcurrentWritesAndDiscardsWinAndTheGuestKeepsItsLease` |
 | The copy reads at 1,000 times the clone's rate | `B12CopiesLeaveAnotherVolumeItsPaidRate`: the other volume fell to 53% of its paid rate |
 
-## Open
+## Later
 
-A holder that answers pings but cannot reach the storage nodes keeps its root lease. A manager's timeout cannot tell it from
-one that loads a large map, so the holder should return a lease whose root it cannot reach.
+A holder that answered pings but could not reach the storage nodes kept its root lease. That is
+[fixed](../bugs/isolated-host-keeps-root-lease.md).

@@ -15,8 +15,9 @@ constexpr std::uint64_t kMinHalfPageCount = kMiB / kBlockSize;
 constexpr std::uint64_t kMaxSmallHalfPageCount = 64 * kMiB / kBlockSize;
 constexpr std::uint64_t kMinReadPageCount = 64;
 constexpr std::uint64_t kMaxReadPageCount = 1024;
-// This many pages after an invalid frame are searched for a later one.
-constexpr std::uint64_t kLookaheadPageCount = 128;
+// After an invalid frame, these pages and half of its position are searched for a later one. That
+// is as far as a generation of the preceding state extends.
+constexpr std::uint64_t kLookaheadPageCount = 5 * kMiB / kBlockSize;
 constexpr std::uint64_t kLayoutSequence = 1;
 
 // Appends each page of `extents` to `pages`.
@@ -195,20 +196,25 @@ Future<Status> MetadataLog::load_layout() {
 // A crash can tear only the last frame, and leaves its pages readable.
 Future<Status> MetadataLog::check_log_end(PageReader& reader, FrameAddress address,
                                           std::uint64_t page_count) {
-  const BlockRange range{address.position, page_count + kLookaheadPageCount};
-  const Result<FramePages> pages = co_await reader.read_pages(range);
-  CO_RETURN_IF_ERROR(pages);
+  const std::uint64_t search_count = std::min(
+      page_count + address.position / 2 + kLookaheadPageCount, half_page_count_ - address.position);
   std::uint64_t unreadable_count = 0;
-  for (std::uint64_t index = 0; index < pages->size(); ++index) {
-    const Buffer& page = (*pages)[index];
-    unreadable_count += index < page_count && page.is_empty() ? 1 : 0;
-    const std::optional<FrameHeader> header = decode_page_header(page, address.add_pages(index));
-    if (unreadable_count > 1 || (header && header->sequence > next_sequence_)) {
-      COUNT_PROBE("drive.log_frame_lost");
-      co_return make_error(ErrorCode::kCorruption,
-                           "the drive's log has lost the frame with sequence={} at position={} of "
-                           "generation={}",
-                           next_sequence_, address.position, address.generation);
+  for (std::uint64_t index = 0; index < search_count;) {
+    const BlockRange range{address.position + index,
+                           std::min(search_count - index, kMaxReadPageCount)};
+    const Result<FramePages> pages = co_await reader.read_pages(range);
+    CO_RETURN_IF_ERROR(pages);
+    for (const Buffer& page : *pages) {
+      unreadable_count += index < page_count && page.is_empty() ? 1 : 0;
+      const std::optional<FrameHeader> header =
+          decode_page_header(page, address.add_pages(index++));
+      if (unreadable_count > 1 || (header && header->sequence > next_sequence_)) {
+        COUNT_PROBE("drive.log_frame_lost");
+        co_return make_error(ErrorCode::kCorruption,
+                             "the drive's log has lost the frame with sequence={} at position={} "
+                             "of generation={}",
+                             next_sequence_, address.position, address.generation);
+      }
     }
   }
   co_return Status();

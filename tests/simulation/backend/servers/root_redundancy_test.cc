@@ -70,7 +70,15 @@ TEST_F(RootRedundancyTest, OldImageReplacesItsUnitsOfAnotherIndex) {
   }
   get_simulator().run_for(5s);
   const Drives old_image{{0, get_device(0).take_snapshot()}};
-  for (const std::size_t index : {0U, 3U, 6U}) {
+  const std::vector<UnitDescriptor> old_units = get_drive(0).list_units({}, 1000);
+  const auto has_other_index = [&](const UnitDescriptor& unit) {
+    const std::optional<UnitDescriptor> stored = get_drive(0).find_unit(unit.stripe_id);
+    return stored && stored->unit_index != unit.unit_index;
+  };
+  // The servers of its rack are drained in turn.
+  for (std::size_t round = 0; std::ranges::none_of(old_units, has_other_index); ++round) {
+    ASSERT_LT(round, 60U);
+    const std::size_t index = round % 3 * 3;
     get_server(index).record.set_is_draining(true);
     ASSERT_TRUE(poll_until([&] { return count_groups(index) == 0; }, 60s));
     get_server(index).record.set_is_draining(false);
