@@ -30,7 +30,8 @@ rejected, since every simultaneous loss of two replicas would then need an opera
 remained. That was found while writing the model, which confirms it (`kForgetAfterTwoMerges`).
 
 **Tests.** `CommitsContinueWithoutManagersAndOneKilledServer`, `SkippedMemberHasTheRootOnceTheHealthIsOk` and
-`HolderWithoutTheAnchorDoesNotSupersedeAPartialCommit` failed before, at their first write. The model has three scenarios for partial commits,
+`HolderWithoutTheAnchorDoesNotSupersedeAPartialCommit` failed before, at their first write, and so did
+`PartialCommitReachesReplicasThatLackTheHoldersVersion`. The model has three scenarios for partial commits,
 of up to 2.1 million states. `RestartedReplicaWaitsForNewGroupVersion` asserted the wait; it now asserts that a restarted replica stores nothing
 and does not count as the second rack.
 

@@ -23,3 +23,4 @@ member may return or the members are still merging.
 **Test.** `KeyRotationDoesNotTrustARootBelowItsAnchor` failed before.
 
 **Limit.** A reader that first opens a snapshot while the only current replica is away gets an error if the old root lacks that snapshot.
+Waiting for every missing snapshot was rejected: a read that races with flattening would then hang whenever a node is down.

@@ -102,6 +102,21 @@ TEST_F(RootRedundancyTest, CommitsContinueWithoutManagersAndOneKilledServer) {
   expect_recovery({7, 8, 9});
 }
 
+TEST_F(RootRedundancyTest, PartialCommitReachesReplicasThatLackTheHoldersVersion) {
+  start_cluster({.server_count = 6});
+  // The manager still polls the servers, but they cannot fetch the table.
+  cluster_->get_fabric().set_refusing_connections("manager0", true);
+  for (const TestServer& server : cluster_->get_servers()) {
+    cluster_->get_fabric().reset_connections(server.record.name(), "manager0");
+  }
+  const std::uint64_t version = get_root_group().version();
+  list_root_servers().front()->record.set_is_draining(true);
+  ASSERT_TRUE(poll_until(
+      [&] { return host_->groups->find_group(record_.root_group_id)->version() > version; }, 10s));
+  stop_manager();
+  EXPECT_TRUE(run_operation(holder_->get_volume().commit_changes({}), 10s).is_ok());
+}
+
 TEST_F(RootRedundancyTest, TwoHostsThatEachLackOneLinkCommit) {
   start_three_servers();
   const std::unique_ptr<TestClient> other_host = cluster_->create_client("host1");
