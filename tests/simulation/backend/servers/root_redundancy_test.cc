@@ -70,7 +70,15 @@ TEST_F(RootRedundancyTest, OldImageReplacesItsUnitsOfAnotherIndex) {
   }
   get_simulator().run_for(5s);
   const Drives old_image{{0, get_device(0).take_snapshot()}};
-  for (const std::size_t index : {0U, 3U, 6U}) {
+  const std::vector<UnitDescriptor> old_units = get_drive(0).list_units({}, 1000);
+  const auto has_other_index = [&](const UnitDescriptor& unit) {
+    const std::optional<UnitDescriptor> stored = get_drive(0).find_unit(unit.stripe_id);
+    return stored && stored->unit_index != unit.unit_index;
+  };
+  // The servers of its rack are drained in turn.
+  for (std::size_t round = 0; std::ranges::none_of(old_units, has_other_index); ++round) {
+    ASSERT_LT(round, 60U);
+    const std::size_t index = round % 3 * 3;
     get_server(index).record.set_is_draining(true);
     ASSERT_TRUE(poll_until([&] { return count_groups(index) == 0; }, 60s));
     get_server(index).record.set_is_draining(false);
@@ -92,6 +100,21 @@ TEST_F(RootRedundancyTest, CommitsContinueWithoutManagersAndOneKilledServer) {
   write_blocks({2, 1}, 9, 5s);
   start_manager();
   expect_recovery({7, 8, 9});
+}
+
+TEST_F(RootRedundancyTest, PartialCommitReachesReplicasThatLackTheHoldersVersion) {
+  start_cluster({.server_count = 6});
+  // The manager still polls the servers, but they cannot fetch the table.
+  cluster_->get_fabric().set_refusing_connections("manager0", true);
+  for (const TestServer& server : cluster_->get_servers()) {
+    cluster_->get_fabric().reset_connections(server.record.name(), "manager0");
+  }
+  const std::uint64_t version = get_root_group().version();
+  list_root_servers().front()->record.set_is_draining(true);
+  ASSERT_TRUE(poll_until(
+      [&] { return host_->groups->find_group(record_.root_group_id)->version() > version; }, 10s));
+  stop_manager();
+  EXPECT_TRUE(run_operation(holder_->get_volume().commit_changes({}), 10s).is_ok());
 }
 
 TEST_F(RootRedundancyTest, TwoHostsThatEachLackOneLinkCommit) {
