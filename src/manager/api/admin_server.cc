@@ -238,7 +238,7 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
     Status status(ErrorCode::kUnavailable, "cancelled; it may have taken effect");
     const absl::Cleanup log_result = [&] { audit.log_result(status); };
     status = co_await call;
-    co_return status;
+    co_return Status(status);  // A move would precede log_result.
   }
 
   template <typename Method, typename Request, typename Response>
