@@ -1,1 +1,1 @@
-add_component(http LIBRARIES twinblk_base PkgConfig::curl)
+add_component(http LIBRARIES twinblk_base PkgConfig::curl TEST_LIBRARIES twinblk_io)

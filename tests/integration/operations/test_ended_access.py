@@ -62,8 +62,8 @@ def test_manager_keeps_its_revocations_when_it_restarts_on_an_emptied_etcd(
     cluster.erase_data_directory("etcd0")
     cluster.start_node("etcd0")
     cluster.start_node("manager0")
-    restore = run_twinblk("metadata", "restore", config=config, expected_exit_code=1)
-    assert "are revoked" in restore.stderr
+    for command in (("status",), ("metadata", "restore")):
+        assert "are revoked" in run_twinblk(*command, config=config, expected_exit_code=1).stderr
     cluster.run("metadata", "restore")
     assert cluster.run_json("certificate", "list-revoked") == [{"name": "former"}]
 

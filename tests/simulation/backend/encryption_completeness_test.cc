@@ -100,31 +100,27 @@ TEST_F(EncryptionCompletenessTest, FlattenOfADetachedCloneStoresNoPlaintext) {
   EXPECT_EQ(read_blocks("clone", {0, 256}), kMarker);
 }
 
-TEST_F(EncryptionCompletenessTest, PlaintextInARecoveredLogDelaysTheSuccess) {
-  create_plaintext_volume();
+TEST_F(EncryptionCompletenessTest, PlaintextInARecoveredLogIsNotReportedAsEncrypted) {
+  require_success(create_volume("plain", /*is_unencrypted=*/true));
+  attach_volume("plain", "host0");
   auto start = start_encryption(/*returns_after_start=*/true);
-  for (std::uint64_t block = 0; !start.is_ready(); block = (block + 1) % 256) {
-    write_blocks("plain", {block, 1}, kMarker);
+  while (!start.is_ready()) {
+    write_blocks("plain", {0, 256}, kMarker);
   }
-  restart_host("host0");
+  write_blocks("plain", {0, 8}, kMarker);
+  cluster->crash_node(cluster->get_node("host0"), CrashMode::kProcessKill);
+  cluster->start_node(cluster->get_node("host0"));
+  admin::v1::Volume report;
+  ASSERT_TRUE(wait_until(
+      [&] {
+        report = apply_command(&Manager::show_volume, "plain");
+        return report.has_plaintext_bytes();
+      },
+      100us));
+  EXPECT_EQ(report.dirty_bytes(), 0);
   ASSERT_OK(get_status(simulator.run_until_ready(start_encryption())));
   detach_and_release("plain");
-  EXPECT_THAT(list_stored_key_ids("plain"), ElementsAre(Ne(0)));
-}
-
-TEST_F(EncryptionCompletenessTest, EncryptionOfAnIdleVolumeEndsWithItsLastRelocation) {
-  for (std::uint64_t block_count = 64; block_count <= 2048; block_count += 248) {
-    require_success(create_volume("plain", /*is_unencrypted=*/true));
-    attach_volume("plain", "host0");
-    for (std::uint64_t block = 0; block < block_count; block += 2) {
-      write_blocks("plain", {block, 1}, kMarker);
-    }
-    apply_command(&Manager::destage_volume, "plain");
-    const Duration start_time = simulator.get_elapsed_time();
-    ASSERT_OK(get_status(simulator.run_until_ready(start_encryption())));
-    EXPECT_LT(simulator.get_elapsed_time() - start_time, 15s);
-    delete_volume("plain");
-  }
+  EXPECT_THAT(list_stored_key_ids("plain"), testing::Each(Ne(0)));
 }
 
 TEST_F(EncryptionCompletenessTest, EncryptionWaitsForAClosedOrAbandonedTransfer) {

@@ -1,0 +1,36 @@
+#include "io/tls/peer_revocations.h"
+
+#include <gtest/gtest.h>
+
+#include <thread>
+
+namespace twinblk {
+namespace {
+
+TEST(PeerRevocationsTest, RemovedAuthorityEndsOnlyItsOwnOpenAndLaterConnections) {
+  int old_count = 0;
+  int new_count = 0;
+  const RevocationWatch old_watch({"host0", "manager"}, {"old"}, [&] { ++old_count; });
+  const RevocationWatch new_watch({"host1", "host"}, {"new"}, [&] { ++new_count; });
+  end_untrusted_watches({"old"});
+  const RevocationWatch late_watch({"host2", "host"}, {"old"}, [&] { ++old_count; });
+  end_untrusted_watches({});
+  EXPECT_EQ(old_count, 2);
+  EXPECT_EQ(new_count, 0);
+}
+
+TEST(PeerRevocationsTest, ExpiryEndsAnOpenConnection) {
+  const auto now = [] { return std::chrono::system_clock::now(); };
+  const auto expiry_time = std::chrono::ceil<std::chrono::seconds>(now());
+  bool is_ended = false;
+  const RevocationWatch watch({"host0", "host"}, {"any", expiry_time}, [&] { is_ended = true; });
+  while (!is_ended && now() < expiry_time + std::chrono::seconds(30)) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    end_untrusted_watches({});
+  }
+  EXPECT_TRUE(is_ended);
+  EXPECT_GT(now(), expiry_time);
+}
+
+}  // namespace
+}  // namespace twinblk
