@@ -13,6 +13,7 @@ class EncryptionCompletenessTest : public EncryptionTest {
  protected:
   void SetUp() override {
     options.destage_delay = 60s;
+    options.storage_device.sync_latency = 10ms;
     EncryptionTest::SetUp();
   }
 
@@ -103,11 +104,15 @@ TEST_F(EncryptionCompletenessTest, FlattenOfADetachedCloneStoresNoPlaintext) {
 TEST_F(EncryptionCompletenessTest, PlaintextInARecoveredLogIsNotReportedAsEncrypted) {
   require_success(create_volume("plain", /*is_unencrypted=*/true));
   attach_volume("plain", "host0");
+  write_blocks("plain", {0, 1}, kMarker);
   auto start = start_encryption(/*returns_after_start=*/true);
-  while (!start.is_ready()) {
-    write_blocks("plain", {0, 256}, kMarker);
+  for (std::uint64_t block = 1; !start.is_ready(); block = (block + 1) % 256) {
+    write_blocks("plain", {block, 1}, kMarker);
+    simulator.run_for(5ms);
   }
-  write_blocks("plain", {0, 8}, kMarker);
+  // The stored stripes are encrypted meanwhile, and the log is not destaged.
+  simulator.run_for(10s);
+  ASSERT_GT(apply_command(&Manager::show_volume, "plain").dirty_bytes(), 0);
   cluster->crash_node(cluster->get_node("host0"), CrashMode::kProcessKill);
   cluster->start_node(cluster->get_node("host0"));
   admin::v1::Volume report;
@@ -120,7 +125,8 @@ TEST_F(EncryptionCompletenessTest, PlaintextInARecoveredLogIsNotReportedAsEncryp
   EXPECT_EQ(report.dirty_bytes(), 0);
   ASSERT_OK(get_status(simulator.run_until_ready(start_encryption())));
   detach_and_release("plain");
-  EXPECT_THAT(list_stored_key_ids("plain"), testing::Each(Ne(0)));
+  attach_volume("plain", "host1");
+  EXPECT_EQ(read_blocks("plain", {0, 2}), kMarker);
 }
 
 TEST_F(EncryptionCompletenessTest, EncryptionWaitsForAClosedOrAbandonedTransfer) {
