@@ -1,0 +1,22 @@
+# A backup to an unmounted share reported success
+
+Found by an independent tester (a model), whose part was other systems' bug reports. The script is
+`absent_share_gets_new_repository.py`. It created a second repository under the mount point.
+
+## Cause
+
+Every write created all missing ancestors, and nothing noticed that the path had come to denote another directory.
+
+## Fix
+
+The store creates nothing above its root. It holds a descriptor of the root, and compares it with the path before and
+after each request. If the root is itself the mount point, an absent share looks like a first backup; `--no-create`
+refuses that.
+
+## Test
+
+`test_backup_to_an_absent_share_fails`. It fails on 4020294.
+
+## Cost
+
+The repository's parent directory must exist.
