@@ -1,6 +1,5 @@
 #include "app/transfer/disk_image.h"
 
-#include <absl/strings/str_replace.h>
 #include <fcntl.h>
 #include <libnbd.h>
 #include <spawn.h>
@@ -9,6 +8,7 @@
 
 #include <array>
 #include <filesystem>
+#include <nlohmann/json.hpp>
 
 #include "app/transfer/qcow2_check.h"
 #include "io/file_descriptor.h"
@@ -68,18 +68,26 @@ std::vector<char*> make_argument_pointers(std::vector<std::string>& arguments) {
   return pointers;
 }
 
+std::string make_descriptor_path(int descriptor) {
+  return fmt::format("/proc/{}/fd/{}", getpid(), descriptor);
+}
+
 // A qemu-nbd process interprets the file.
 class Qcow2Image final : public DiskImage {
  public:
-  explicit Qcow2Image(const std::string& path) : path_(std::filesystem::absolute(path)) {}
+  // `path` names it in errors.
+  explicit Qcow2Image(std::string path) : path_(std::move(path)) {}
 
-  Status start_server(bool is_writable) {
-    const char* protocol = std::filesystem::is_block_file(path_) ? "host_device" : "file";
-    // Unlike JSON, this syntax accepts a path that is not UTF-8. An empty `backing` opens none.
-    std::vector<std::string> arguments{
-        "qemu-nbd", "--image-opts", is_writable ? "--cache=writeback" : "--read-only",
-        fmt::format("driver=qcow2,backing=,file.driver={},file.filename={}", protocol,
-                    absl::StrReplaceAll(path_, {{",", ",,"}}))};
+  // The process opens the file of `descriptor`, whose own path need not be valid in JSON.
+  Status start_server(int descriptor, bool is_writable) {
+    const std::string file_path = make_descriptor_path(descriptor);
+    const char* protocol = std::filesystem::is_block_file(file_path) ? "host_device" : "file";
+    const nlohmann::json options{{"driver", "qcow2"},
+                                 {"backing", nullptr},
+                                 {"file", {{"driver", protocol}, {"filename", file_path}}}};
+    std::vector<std::string> arguments{"qemu-nbd", "--format=qcow2",
+                                       is_writable ? "--cache=writeback" : "--read-only",
+                                       "json:" + options.dump()};
     RETURN_IF_ERROR(
         check_result(nbd_add_meta_context(handle_.get(), LIBNBD_CONTEXT_BASE_ALLOCATION)));
     if (nbd_connect_systemd_socket_activation(handle_.get(),
@@ -229,6 +237,7 @@ Result<std::unique_ptr<DiskImage>> open_disk_image(const std::string& path,
   if (size_bytes < 0) {
     return make_file_error("open", path);
   }
+  const int descriptor_number = descriptor.get();
   auto file = std::make_unique<RawImage>(path, std::move(descriptor), size_bytes);
   RETURN_IF_ERROR(check_header(*file, path, format));
   if (!is_qcow2(path, format)) {
@@ -236,7 +245,7 @@ Result<std::unique_ptr<DiskImage>> open_disk_image(const std::string& path,
   }
   RETURN_IF_ERROR(check_qcow2_extents(*file, path));
   auto image = std::make_unique<Qcow2Image>(path);
-  RETURN_IF_ERROR(image->start_server(/*is_writable=*/false));
+  RETURN_IF_ERROR(image->start_server(descriptor_number, /*is_writable=*/false));
   return image;
 }
 
@@ -244,10 +253,9 @@ Status write_image_file(int descriptor, const std::string& path, std::string_vie
                         std::uint64_t size_bytes,
                         const std::function<Status(DiskImage&)>& write_contents) {
   if (is_qcow2(path, format)) {
-    const std::string descriptor_path = fmt::format("/proc/{}/fd/{}", getpid(), descriptor);
-    RETURN_IF_ERROR(format_qcow2_file(descriptor_path, size_bytes));
-    Qcow2Image image(descriptor_path);
-    RETURN_IF_ERROR(image.start_server(/*is_writable=*/true));
+    RETURN_IF_ERROR(format_qcow2_file(make_descriptor_path(descriptor), size_bytes));
+    Qcow2Image image(path);
+    RETURN_IF_ERROR(image.start_server(descriptor, /*is_writable=*/true));
     RETURN_IF_ERROR(write_contents(image));
     return image.flush_and_disconnect();
   }

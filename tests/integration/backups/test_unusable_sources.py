@@ -23,12 +23,13 @@ def test_truncated_qcow2_image_is_refused(
     shared_cluster: LocalCluster, scratch_directory: Path, options: tuple[str, ...]
 ) -> None:
     expected = random.randbytes(MIB).hex().encode() + b"x" * 512
-    source, image = scratch_directory / "disk.raw", scratch_directory / "a,b.qcow2"
+    source, image = scratch_directory / "disk.raw", scratch_directory / "disk.qcow2"
     source.write_bytes(expected)
-    run_program("qemu-img", "convert", "-O", "qcow2", *options, source, scratch_directory / "disk")
-    (scratch_directory / "disk").rename(image)
+    run_program("qemu-img", "convert", "-O", "qcow2", *options, source, image)
+    other_name = scratch_directory / os.fsdecode(b"not-utf8-\xff.qcow2")
+    other_name.symlink_to(image)
     name = f"whole-{random.getrandbits(32):x}"
-    shared_cluster.run("volume", "import", name, image, "--iops", 1000)
+    shared_cluster.run("volume", "import", name, other_name, "--iops", 1000)
     verify_bytes(Volume(shared_cluster, name).attach().nbd_uri, expected)
     for size_bytes in (image.stat().st_size // 2, 4096):
         os.truncate(image, size_bytes)
