@@ -7,6 +7,7 @@
 #include "backend/node/conversion/frozen_chunk_service.h"
 #include "backend/node/repair/repair_service.h"
 #include "backend/node/scrub.h"
+#include "backend/node/space_service.h"
 #include "backend/node/sweep/map_audit.h"
 #include "backend/node/sweep/sweep_service.h"
 #include "backend/node/unit_service.h"
@@ -114,6 +115,7 @@ void RunningServer::start_serving(std::unique_ptr<Listener> listener) {
           {"manager"}, [this](const PeerIdentity&, const auto& request) {
             return Future<Reply>::make_ready(report_status(request.body));
           });
+  register_space_method(context_, drives_);
   member_.start_serving(std::move(listener));
   tasks_.add_task(join_cluster());
   rejection_ = stop_after_rejection();

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "base/paid_io.h"
 #include "base/probe.h"
@@ -73,6 +74,9 @@ Status Destager::get_status() const {
 }
 
 void Destager::adjust_usage(DirtyUsage& usage) const {
+  ShardContext& context = scope_.context;
+  context.granted_budget_bytes -= std::exchange(counted_budget_bytes_, usage.budget_bytes);
+  context.granted_budget_bytes += usage.budget_bytes;
   const Sequence trimmed = index_.get_trim_sequence();
   // A budget that is mostly a reserve for stalls has short spans.
   const bool is_small = usage.get_burst_fraction(pacer_.get_rate().paid_iops) < 0.5;
@@ -87,7 +91,8 @@ void Destager::adjust_usage(DirtyUsage& usage) const {
 
   // B8: all budgets of the host together stay within its share of the free space.
   const std::uint64_t host_limit_bytes =
-      scope_.context.dirty_limit_bytes * scope_.context.options.shard.shard_count;
+      std::max(context.dirty_limit_bytes, context.granted_budget_bytes) *
+      context.options.shard.shard_count;
   if (root_.host_share_bytes < host_limit_bytes) {
     const double fraction =
         static_cast<double>(root_.host_share_bytes) / static_cast<double>(host_limit_bytes);

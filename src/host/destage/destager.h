@@ -27,6 +27,9 @@ class Destager {
   // `volume` is the lowest layer of the backend of `contents`, and has acquired `root`.
   Destager(LeaseScope& scope, VolumeContents& contents, VolumeStatistics& statistics,
            Callbacks callbacks, CommittingVolume& volume, RootState root);
+  Destager(const Destager&) = delete;
+  Destager& operator=(const Destager&) = delete;
+  ~Destager() { scope_.context.granted_budget_bytes -= counted_budget_bytes_; }
 
   // Call after a record was destaged, or the budget or the rate changed.
   void handle_new_work();
@@ -78,6 +81,7 @@ class Destager {
   std::optional<TimePoint> write_start_time_;  // Of the backend's write or commit in progress.
   // Admission counts the records through this one as freed. It advances with a commit's stripes.
   Sequence credited_sequence_{};
+  mutable std::uint64_t counted_budget_bytes_ = 0;  // Its part of granted_budget_bytes.
   Progress progress_;
   Condition became_dirty_;
   Condition became_urgent_;

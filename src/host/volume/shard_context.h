@@ -46,6 +46,8 @@ struct ShardContext {
   std::uint64_t dirty_limit_bytes = 0;  // Of the budgets of the volumes that it owns.
   std::uint64_t recent_data_bytes = 0;  // In use; see HostOptions.
   std::uint64_t extra_round_count = 0;  // Destage rounds beyond one for each volume.
+  // The sum of those budgets. It exceeds the limit if other hosts with larger devices grant them.
+  std::uint64_t granted_budget_bytes = 0;
   LatencyHistogram<std::uint64_t> recovery_durations;
   ShardMonitor cpu_monitor{loop};
 };

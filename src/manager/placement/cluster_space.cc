@@ -95,8 +95,7 @@ void SpaceTracker::update_space(const GroupTable& table, const FleetView& view,
   bool has_unknown_drive = false;
   for (const DriveView& drive : view.get_drives()) {
     if (drive.report != nullptr) {
-      drives_[drive.get_id()] = {drive.report->status.available_bytes(),
-                                 drive.report->status.allocated_bytes()};
+      record_drive(drive.report->status);
     }
     const auto known = drives_.find(drive.get_id());
     if (known == drives_.end()) {

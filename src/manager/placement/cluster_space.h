@@ -15,6 +15,10 @@ class SpaceTracker {
   // if there is no group.
   void update_space(const GroupTable& table, const FleetView& view, std::size_t host_count,
                     std::size_t volume_count);
+  // For a drive that the polls do not reach. It counts from the next update on.
+  void record_drive(const proto::DriveStatus& status) {
+    drives_[DriveId{status.id()}] = {status.available_bytes(), status.allocated_bytes()};
+  }
 
   const std::optional<proto::ClusterSpace>& get_space() const { return space_; }
 

@@ -174,6 +174,33 @@ Future<> ControlLoop::poll_with_witnesses(std::vector<ServerPoll> servers) {
     }
   }
   polls_ = std::move(servers);
+  request_space_through_witnesses();
+}
+
+void ControlLoop::request_space_through_witnesses() {
+  for (const ServerPoll& server : polls_) {
+    if (!server.error.is_ok() && server.answers_witness.value_or(false)) {
+      for (const Endpoint& witness : choose_witnesses()) {
+        space_requests_.add_task(fetch_space(witness, server.endpoint));
+      }
+    }
+  }
+}
+
+Future<> ControlLoop::fetch_space(Endpoint witness, Endpoint server) {
+  const CallOptions options{.timeout = kMaxPollTimeout};
+  proto::GetDriveSpaceRequest request;
+  request.set_node_name(server.name);
+  request.set_address(server.address);
+  const Result<Message<proto::StripeServerStatus>> response =
+      co_await rpc_client_.call<proto::StripeServerStatus>(witness, request, options);
+  for (int index = 0; response.is_ok() && index < response->body.drives_size(); ++index) {
+    const proto::DriveStatus& status = response->body.drives(index);
+    const proto::Drive* drive = store_.get_table().find_drive(DriveId{status.id()});
+    if (drive != nullptr && drive->node_name() == server.name) {
+      space_.record_drive(status);
+    }
+  }
 }
 
 bool ControlLoop::should_add_new_drives(std::size_t new_drive_count) {

@@ -31,6 +31,9 @@ class ControlLoop {
   Future<> poll_with_witnesses(std::vector<ServerPoll> servers);
   std::vector<Endpoint> list_suspects() const;
   std::vector<Endpoint> choose_witnesses();
+  // Such a server is not suspended, so its drives' space must not be left at an old value.
+  void request_space_through_witnesses();
+  Future<> fetch_space(Endpoint witness, Endpoint server);
   bool should_add_new_drives(std::size_t new_drive_count);
   bool should_plan_groups(const FleetView& view, const TableChanges& changes);
   // Fills `changes` with what the servers know and the table lacks. Returns false if there is none.
@@ -56,6 +59,7 @@ class ControlLoop {
   std::uint64_t input_digest_ = 0;
   TimePoint next_plan_time_;
   TaskSet refresh_requests_;
+  TaskSet space_requests_;
   Future<> task_;
 };
 

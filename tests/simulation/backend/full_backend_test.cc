@@ -2,7 +2,6 @@
 
 #include "backend/client/stripe_client.h"
 #include "metadata/placement/group_cache.h"
-#include "support/checkers/targets/target_check.h"
 #include "support/cluster/scripted_fixture.h"
 #include "support/faults/fault_injector.h"
 
@@ -28,7 +27,7 @@ Future<> delete_volume_later(SimulatedCluster& cluster, std::string name) {
   }
 }
 
-// Writes stripes of the volume until the hosts' shares are zero.
+// Writes stripes of the volume until the hosts' shares stay zero.
 Future<Status> fill_cluster(SimulatedCluster& cluster, VolumeId volume_id) {
   SimulatedEventLoop& loop = cluster.get_operator_loop();
   SimulatedNetwork network(cluster.get_fabric(), loop, {"filler", "manager"});
@@ -39,14 +38,19 @@ Future<Status> fill_cluster(SimulatedCluster& cluster, VolumeId volume_id) {
   stripe::StripeClient client(loop, rpc_client, *groups);
   const auto store = client.open_store(volume_id, Epoch{1});
   const std::vector pages{BlockData::from_bytes(Buffer::allocate_zeroed(256 * kKiB))};
-  for (stripe::StripeId id{volume_id, Epoch{1}, stripe::WriterId{1}};
-       groups->get_space().host_share_bytes > 0; ++id.counter) {
+  for (stripe::StripeId id{volume_id, Epoch{1}, stripe::WriterId{1}};; ++id.counter) {
+    // A response can show space that another volume is about to free.
+    for (int count = 0; groups->get_space().host_share_bytes == 0; ++count) {
+      if (count == 30) {
+        co_return Status();
+      }
+      co_await loop.sleep_for(100ms);
+    }
     Future<Result<stripe::StoredStripe>> write = store->write_stripe(id, pages, {});
     const Result<stripe::StoredStripe> stored = co_await write;
     CO_RETURN_IF_ERROR(stored);
     co_await loop.sleep_for(300ms);
   }
-  co_return Status();
 }
 
 class FullBackendTest : public ScriptedFixture {
@@ -187,9 +191,40 @@ TEST_F(FullBackendTest, ClusterThatFillsDuringARackOutageAdmitsWritesAfterIt) {
     held_write = write_until_held();
   }
   // Without the outage the cluster holds 1.48 times as much.
-  expect_at_least("capacity_ratio",
-                  static_cast<double>(end_block) / static_cast<double>(outage_end_block), 1.25,
-                  ExpectedFailure{.regression_limit = 1.1, .is_deterministic = false});
+  EXPECT_GE(static_cast<double>(end_block) / static_cast<double>(outage_end_block), 1.25);
+}
+
+// The two other hosts grant a budget that is far above what the owner's device would allow.
+TEST_F(FullBackendTest, HostWithASmallDeviceAdmitsOnlyWhatFits) {
+  options.cache_size_bytes = 256 * kMiB;
+  start_cluster();
+  ASSERT_OK(run_operation(detach_volume()));
+  simulator->run_for(5s);
+  cluster->crash_node(*owner, CrashMode::kPowerLoss);
+  SimulatedDeviceOptions failing{
+      .read_error_probability = 1, .write_error_probability = 1, .sync_error_probability = 1};
+  owner->devices.front() =
+      std::make_unique<SimulatedDevice>(cluster->get_operator_loop(), 4 * kMiB, failing);
+  cluster->start_node(*owner);
+  simulator->run_for(5s);
+  ASSERT_OK(run_operation(attach_volume(*owner)));
+  simulator->run_for(3s);
+  cluster->set_units_reachable(*owner, false);
+  Future<Status> held_write = write_until_held();
+  cluster->set_units_reachable(*owner, true);
+  ASSERT_OK(run_operation(destage_volume()));
+  ASSERT_OK(run_operation(std::move(held_write)));
+}
+
+TEST_F(FullBackendTest, ManagerThatCannotReachADriveLearnsItsFreedSpace) {
+  options.manager_count = 1;
+  start_cluster();
+  Future<Status> held_write = write_until_held();
+  cluster->get_fabric().set_link_blocked("manager0", "storage0", true);
+  cluster->get_fabric().set_link_blocked("storage0", "manager0", true);
+  simulator->run_for(5s);
+  ASSERT_OK(run_operation(get_guest(*owner).discard_blocks({0, end_block / 2})));
+  ASSERT_OK(run_operation(std::move(held_write)));
 }
 
 TEST_F(FullBackendTest, VolumeWithHeldWritesCanBeDeleted) {
@@ -212,17 +247,18 @@ TEST_P(FullBackendFaultTest, HistoryIsValidAndWritesResumeAfterDeletion) {
   spdlog::cfg::load_env_levels();
   const WorkloadOptions workload{
       .size_bytes = 2 * kMiB, .worker_count = 8, .max_think_time = 400ms, .max_request_blocks = 24};
+  // The drives hold the three clones and the 24 MiB of images that the faults may add.
   Scenario scenario(GetParam() + 100 * (get_test_seed() - 1),
                     {.cluster = {.storage_count = 3,
                                  .cache_size_bytes = 4 * kMiB,
-                                 .storage_size_bytes = 16 * kMiB},
+                                 .storage_size_bytes = 64 * kMiB},
                      .volumes = {workload}});
   ASSERT_OK(scenario.start_volumes());
   SimulatedCluster& cluster = scenario.get_cluster();
   Simulator& simulator = scenario.get_simulator();
   admin::v1::CreateVolumeRequest request;
   request.set_name("filler");
-  request.set_size_bytes(16 * kMiB);
+  request.set_size_bytes(64 * kMiB);
   request.set_paid_iops(1000);
   const auto filler =
       simulator.run_until_ready(cluster.call_manager(&Manager::create_volume, request, 10s));

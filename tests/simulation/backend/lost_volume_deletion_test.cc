@@ -55,7 +55,8 @@ TEST_F(LostVolumeDeletionTest, VolumeThatLosesItsRootDuringAMoveReturnsAndCanBeD
   ASSERT_NO_FATAL_FAILURE(destroy_and_abandon_nodes(cluster->list_nodes(NodeType::kStorage)));
   admin::v1::AbortMigrationRequest abort;
   abort.set_name(kVolumeName);
-  EXPECT_EQ(call_manager(&Manager::abort_migration, abort).get_message(), "ok");
+  EXPECT_EQ(call_manager(&Manager::abort_migration, abort).get_code(), ErrorCode::kRefused);
+  EXPECT_EQ(read_record().attachment().host(), owner->name);
   detach_and_delete_volume();
 }
 

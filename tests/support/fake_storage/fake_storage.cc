@@ -51,7 +51,7 @@ FakeStripe create_stripe(const StripeId& id, const std::vector<BlockData>& pages
   return stripe;
 }
 
-// Returns false if the stripe has to wait.
+// Returns false if the stripe exceeds the limit of its class.
 bool choose_code(const FakeStorage& storage, StripeWriteOptions options, StoredStripe& stored) {
   const std::uint32_t page_count = stored.pointer.page_count;
   stored.code =
@@ -59,8 +59,7 @@ bool choose_code(const FakeStorage& storage, StripeWriteOptions options, StoredS
   const std::uint64_t limit_bytes = options.space_class == SpaceClass::kDestage
                                         ? storage.destage_limit_bytes
                                         : storage.reserved_limit_bytes;
-  return storage.raw_bytes + stored.code.get_raw_bytes(page_count) <= limit_bytes &&
-         !(storage.is_write_blocked && storage.is_write_blocked(options));
+  return storage.raw_bytes + stored.code.get_raw_bytes(page_count) <= limit_bytes;
 }
 
 void store_stripe(FakeStorage& storage, FakeStripe stripe) {
@@ -145,9 +144,12 @@ Future<Result<StoredStripe>> FakeStripeStore::write_stripe(StripeId id,
     }
   }
   co_await sleep_half_delay(loop_, storage_);
-  while (!choose_code(storage_, options, stripe.stored)) {
-    if (options.fails_without_space &&
-        !(storage_.is_write_blocked && storage_.is_write_blocked(options))) {
+  while (true) {
+    const bool has_space = choose_code(storage_, options, stripe.stored);
+    if (has_space && !(storage_.is_write_blocked && storage_.is_write_blocked(options))) {
+      break;
+    }
+    if (!has_space && options.fails_without_space) {
       co_return make_error(ErrorCode::kNoSpace, "stripe={} exceeds the limit", id);
     }
     co_await loop_.sleep_for(kPollInterval);

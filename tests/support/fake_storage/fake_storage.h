@@ -59,7 +59,7 @@ struct FakeStorage {
   Duration max_delay = std::chrono::milliseconds(2);  // Each operation takes a random part.
   double write_failure_probability = 0;  // Half of the failed attempts store their stripe.
   double delete_failure_probability = 0;
-  // A write waits while it would exceed its class's limit.
+  // A write waits, or fails if its options say so, while it would exceed its class's limit.
   std::uint64_t destage_limit_bytes = UINT64_MAX;
   std::uint64_t reserved_limit_bytes = UINT64_MAX;
   // Operations wait before they take effect while these are true.

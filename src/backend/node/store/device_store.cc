@@ -132,6 +132,10 @@ void DeviceStore::fill_status(proto::DriveStatus& status) {
     status.set_error(waiting_device_.is_waiting() ? "the drive's file system is full"
                                                   : "the drive completes no write");
   }
+  fill_space(status);
+}
+
+void DeviceStore::fill_space(proto::DriveStatus& status) const {
   const DriveSpace space = get_space();
   status.set_size_bytes(space.total_count * kBlockSize);
   status.set_allocated_bytes((space.total_count - space.free_count) * kBlockSize);

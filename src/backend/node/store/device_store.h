@@ -84,6 +84,7 @@ class DeviceStore final : public DriveStore {
   std::uint64_t get_available_bytes() const;
   // Sets the identity, error, space and load.
   void fill_status(proto::DriveStatus& status);
+  void fill_space(proto::DriveStatus& status) const;
 
  private:
   struct UnitReaders {
