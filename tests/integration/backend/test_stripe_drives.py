@@ -38,6 +38,26 @@ def test_server_runs_without_a_failed_drive(unstarted_cluster: LocalCluster) -> 
     assert "no valid superblock" in log_path.read_text()
 
 
+def test_server_runs_without_drives_that_lost_their_label_or_shrank(
+    unstarted_cluster: LocalCluster,
+) -> None:
+    cluster = unstarted_cluster
+    cluster.start("--storage-drives", 3, "--storage-size", "768MiB")
+    directory = Path(cluster.get_nodes()["storage0"]["data_directory"])
+    cluster.kill_nodes(["storage0"])
+    with (directory / "drive1.device").open("r+b") as drive:
+        drive.write(b"x" * (MIB // 16))
+    os.truncate(directory / "drive2.device", 128 * MIB)
+    cluster.start_node("storage0")
+
+    def list_states() -> list[str]:
+        return sorted(drive["state"] for drive in cluster.run_json("drive", "list", "storage0"))
+
+    wait_until(lambda: list_states() == ["missing", "missing", "up"], "one drive serves")
+    with (directory / "drive1.device").open("rb") as drive:
+        assert drive.read(MIB // 16) == b"x" * (MIB // 16)
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="a private mount namespace needs root")
 def test_missing_device_node_is_not_created(cluster: LocalCluster) -> None:
     missing_path = "/dev/disk/missing"

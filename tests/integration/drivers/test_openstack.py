@@ -32,7 +32,9 @@ unittest.main("cinder.tests.compliance.test_volume_drivers", verbosity=2)
 
 @pytest.fixture(scope="module")
 def cinder() -> Iterator[CinderService]:
-    with install_drivers() as installation, CinderService(installation) as service:
+    # The size of a drive that exceeds its file system changes with the other files there.
+    with (install_drivers("--storage-size", "8GiB") as installation,
+          CinderService(installation) as service):
         service.wait_until_ready()
         yield service
 
