@@ -6,6 +6,7 @@
 #include <numeric>
 #include <vector>
 
+#include "backend/node/store/space_policy.h"
 #include "metadata/placement/group_space.h"
 
 namespace twinblk::stripe {
@@ -131,23 +132,58 @@ void SpaceTracker::update_space(const GroupTable& table, const FleetView& view,
   space.set_host_fraction(kShareFraction /
                           static_cast<double>(std::max<std::size_t>(host_count, 1)));
   assign_host_share(space, replicated.available_bytes);
+  const auto safe_bytes =
+      static_cast<double>(compute_bytes_after_rebuild(table, view, replicated.available_bytes));
+  space.set_host_share_bytes(std::min(
+      space.host_share_bytes(), static_cast<std::uint64_t>(space.host_fraction() * safe_bytes)));
   space_ = std::move(space);
+}
+
+std::uint64_t SpaceTracker::compute_group_bytes(
+    const GroupTable& table, ErasureCode code,
+    absl::FunctionRef<std::uint64_t(const DriveSpace&)> get_drive_bytes) const {
+  const auto find_bytes = [&](DriveId drive_id) {
+    const auto drive = drives_.find(drive_id);
+    return drive == drives_.end() ? std::nullopt : std::optional(get_drive_bytes(drive->second));
+  };
+  return GroupSpace(table, code, find_bytes).get_guest_bytes();
 }
 
 SpaceTracker::GuestSpace SpaceTracker::compute_guest_space(const GroupTable& table,
                                                            ErasureCode code) const {
-  const auto compute_guest_bytes = [&](bool includes_allocated_bytes) {
-    const auto find_bytes = [&](DriveId drive_id) -> std::optional<std::uint64_t> {
-      const auto drive = drives_.find(drive_id);
-      if (drive == drives_.end()) {
-        return std::nullopt;
+  return {compute_group_bytes(table, code, [](const auto& drive) { return drive.available_bytes; }),
+          compute_group_bytes(table, code, [](const auto& drive) {
+            return drive.available_bytes + drive.allocated_bytes;
+          })};
+}
+
+std::uint64_t SpaceTracker::compute_bytes_after_rebuild(const GroupTable& table,
+                                                        const FleetView& view,
+                                                        std::uint64_t available_bytes) const {
+  // With three servers, only a drive can be rebuilt, on another one of its server.
+  const bool has_spare_server = view.get_node_count() > kReplicatedCode.get_unit_count();
+  std::vector<std::uint64_t> node_bytes(view.get_node_count());
+  std::vector<std::uint64_t> drive_counts(view.get_node_count());
+  std::uint64_t rebuilt_bytes = 0;
+  for (const DriveView& drive : view.get_drives()) {
+    if (const auto known = drives_.find(drive.get_id());
+        known != drives_.end() && !drive.is_rebuilt) {
+      std::uint64_t& size_bytes = node_bytes[drive.node_index];
+      size_bytes = has_spare_server ? size_bytes + known->second.allocated_bytes
+                                    : std::max(size_bytes, known->second.allocated_bytes);
+      if (++drive_counts[drive.node_index] > 1 || has_spare_server) {
+        rebuilt_bytes = std::max(rebuilt_bytes, size_bytes);
       }
-      return drive->second.available_bytes +
-             (includes_allocated_bytes ? drive->second.allocated_bytes : 0);
-    };
-    return GroupSpace(table, code, find_bytes).get_guest_bytes();
-  };
-  return {compute_guest_bytes(false), compute_guest_bytes(true)};
+    }
+  }
+  const std::uint64_t margin_bytes =
+      compute_group_bytes(table, kReplicatedCode, [](const DriveSpace& drive) {
+        const std::uint64_t page_count =
+            (drive.available_bytes + drive.allocated_bytes) / kBlockSize;
+        return std::min<std::uint64_t>(drive.available_bytes,
+                                       SpacePolicy::count_destage_margin(page_count) * kBlockSize);
+      });
+  return std::max(margin_bytes, available_bytes - std::min(available_bytes, rebuilt_bytes));
 }
 
 }  // namespace twinblk::stripe

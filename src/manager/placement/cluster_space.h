@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -33,7 +35,13 @@ class SpaceTracker {
     std::uint64_t capacity_bytes = 0;
   };
 
+  std::uint64_t compute_group_bytes(
+      const GroupTable& table, ErasureCode code,
+      absl::FunctionRef<std::uint64_t(const DriveSpace&)> get_drive_bytes) const;
   GuestSpace compute_guest_space(const GroupTable& table, ErasureCode code) const;
+  // The part of `available_bytes` that the rebuild of any one server would leave.
+  std::uint64_t compute_bytes_after_rebuild(const GroupTable& table, const FleetView& view,
+                                            std::uint64_t available_bytes) const;
 
   std::map<DriveId, DriveSpace> drives_;  // As last reported.
   std::optional<proto::ClusterSpace> space_;

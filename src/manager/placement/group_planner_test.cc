@@ -214,6 +214,26 @@ TEST(SpaceTrackerTest, FullRackEndsAdmissionAndLowersTheGarbageAllowance) {
   EXPECT_EQ(compute_space(0.99).host_share_bytes(), 0U);
 }
 
+// B8. Repair leaves a thirty-second of each drive.
+TEST(SpaceTrackerTest, SharesFitIntoWhatTheRebuildOfAServerLeaves) {
+  TestFleet fleet(4, 4);
+  ASSERT_TRUE(fleet.commit_plans_until_settled());
+  SpaceTracker tracker;
+  const auto compute_shares = [&](double fill) {
+    for (ServerPoll& server : fleet.get_servers()) {
+      proto::DriveStatus& status = server.drives[0].status;
+      status.set_allocated_bytes(static_cast<std::uint64_t>(fill * TestFleet::kDriveSizeBytes));
+      status.set_available_bytes(TestFleet::kDriveSizeBytes - status.allocated_bytes());
+    }
+    tracker.update_space(fleet.get_table(), fleet.make_view(), /*host_count=*/4,
+                         /*volume_count=*/1);
+    return 4 * tracker.get_space()->host_share_bytes();
+  };
+  EXPECT_GT(compute_shares(0.1), TestFleet::kDriveSizeBytes / 3);
+  EXPECT_LE(compute_shares(0.75), TestFleet::kDriveSizeBytes / 32);
+  EXPECT_GT(compute_shares(0.9), TestFleet::kDriveSizeBytes / 64);
+}
+
 TEST(GroupPlannerTest, FullFleetSpreadsEachDriveAndAChangeCostsItsOwnSize) {
   TestFleet fleet(/*server_count=*/600, /*rack_count=*/30, /*drives_per_server=*/12);
   while (fleet.commit_plan() > 0) {

@@ -216,6 +216,36 @@ TEST_F(FullBackendTest, HostWithASmallDeviceAdmitsOnlyWhatFits) {
   ASSERT_OK(run_operation(std::move(held_write)));
 }
 
+// storage0 and storage3 share a rack, so the rebuild takes all that repair may take on storage0.
+TEST_F(FullBackendTest, AdmittedDataFitsAfterARebuildHasFilledADrive) {
+  options.host_count = 2;
+  options.storage_count = 4;
+  options.storage_size_bytes = 64 * kMiB;
+  options.cache_size_bytes = 128 * kMiB;
+  start_cluster();
+  for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+    if (node->rack != "rack0") {
+      cluster->crash_node(*node, CrashMode::kProcessKill);
+      for (int count = 0; count < 3; ++count) {
+        cluster->add_drive(*node);
+      }
+      cluster->start_node(*node);
+    }
+  }
+  simulator->run_for(20s);
+  while (end_block < 56 * kMiB / kBlockSize) {
+    ASSERT_OK(run_operation(write_next_step()));
+  }
+  ASSERT_OK(run_operation(destage_volume()));
+  simulator->run_for(3s);
+  set_units_reachable_from_hosts(false);
+  const Future<Status> held_write = write_until_held();
+  cluster->crash_node(cluster->get_node("storage3"), CrashMode::kPowerLoss);
+  simulator->run_for(60s);
+  set_units_reachable_from_hosts(true);
+  ASSERT_OK(run_operation(destage_volume()));
+}
+
 TEST_F(FullBackendTest, ManagerThatCannotReachADriveLearnsItsFreedSpace) {
   options.manager_count = 1;
   start_cluster();
