@@ -15,9 +15,7 @@ The garbage allowance uses the same measure for the usual code. As a last resort
 
 **Rejected.** One slope for all drives in the host's estimate is either too optimistic beside one small drive, or three times too pessimistic in an even cluster.
 
-**What remains.** The share is half of the free space, and repair leaves only a margin of about 3% of each drive. If a host cannot destage during a whole rebuild that
-fills the cluster, its dirty data can exceed that margin. Its commit and its own discards then wait until another volume frees space, the lost node returns or a drive is added.
-The planner balances group counts and not bytes, so a grown cluster is full before its new drives are.
+**What remains.** The planner balances group counts and not bytes, so a grown cluster is full before its new drives are.
 
 **Tests.** `UnevenDrivesTest.GrownCluster*` stalls a write without the fix. `UnequalServers*` fails there only at its later collection.
 `FullDriveStopsOnlyWritesThatAreNeitherAdmittedNorReserved` replaces a test that required destage to wait for one full drive of three.
