@@ -117,7 +117,8 @@ class HealthAssessor {
                             fmt::join(blocking_nodes_, " ")));
     add_problem(lost_count_, RedundancyLevel::kCritical,
                 "have stripes with too few reachable intact units; the logs of the storage nodes "
-                "name the volumes");
+                "name the volumes. A drain of their drives waits until those blocks are "
+                "overwritten or discarded");
     add_problem(unwritable_count_, RedundancyLevel::kCritical,
                 "have fewer than two reachable replicas of their roots, so destage waits");
     add_problem(degraded_unit_count_, RedundancyLevel::kDegraded, "lack verified units");

@@ -173,10 +173,13 @@ class GroupPlanner {
         })) {
       // The new members have no roots, and a volume without a root is refused (B5).
       COUNT_PROBE("stripe_placement.root_group_emptied");
-      create_group(
-          roots,
-          [&](const DriveView& drive) { return find_member(group, drive.get_id()) == nullptr; },
-          group.id());
+      const auto is_new = [&](const DriveView& drive) {
+        return find_member(group, drive.get_id()) == nullptr;
+      };
+      // A small cluster needs its evicted member. Its old roots would be handed over in any case.
+      if (!create_group(roots, is_new, group.id())) {
+        create_group(roots, [](const auto&) { return true; }, group.id());
+      }
       return;
     }
     const std::vector<std::uint64_t> misplaced_ids = list_misplaced_drives(group, view_);
