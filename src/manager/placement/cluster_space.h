@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -15,6 +17,10 @@ class SpaceTracker {
   // if there is no group.
   void update_space(const GroupTable& table, const FleetView& view, std::size_t host_count,
                     std::size_t volume_count);
+  // For a drive that the polls do not reach. It counts from the next update on.
+  void record_drive(const proto::DriveStatus& status) {
+    drives_[DriveId{status.id()}] = {status.available_bytes(), status.allocated_bytes()};
+  }
 
   const std::optional<proto::ClusterSpace>& get_space() const { return space_; }
 
@@ -29,7 +35,13 @@ class SpaceTracker {
     std::uint64_t capacity_bytes = 0;
   };
 
+  std::uint64_t compute_group_bytes(
+      const GroupTable& table, ErasureCode code,
+      absl::FunctionRef<std::uint64_t(const DriveSpace&)> get_drive_bytes) const;
   GuestSpace compute_guest_space(const GroupTable& table, ErasureCode code) const;
+  // The part of `available_bytes` that the rebuild of any one server would leave.
+  std::uint64_t compute_bytes_after_rebuild(const GroupTable& table, const FleetView& view,
+                                            std::uint64_t available_bytes) const;
 
   std::map<DriveId, DriveSpace> drives_;  // As last reported.
   std::optional<proto::ClusterSpace> space_;
