@@ -222,7 +222,7 @@ Future<Status> FragmentSupervisor::replace_fragment() {
     co_return Status();
   }
   // Sending every record again to the same processes would only add to their load.
-  if (writer_ && writer_->is_only_delayed() &&
+  if (writer_ && needs_new_fragment() && writer_->is_only_delayed() &&
       has_same_copies(find_open_fragment(scope_.metadata.get_record()), copies)) {
     COUNT_PROBE("host.slow_copy_kept");
     co_return make_error(ErrorCode::kUnavailable, "no other host can store a copy");

@@ -366,7 +366,8 @@ std::string LeaseSession::describe_problem() const {
     return fmt::format("writes wait until a merge or destage has reduced fragment_count to {}",
                        kMaxWritableFragmentCount);
   }
-  return std::string(destager_->get_loss_status().get_message());
+  const Status loss = destager_->get_loss_status();
+  return loss.is_ok() ? std::string() : std::string(loss.get_message());
 }
 
 void LeaseSession::fill_report(proto::VolumeReport& report) const {

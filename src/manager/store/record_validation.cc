@@ -9,6 +9,7 @@
 #include "manager/snapshots/snapshot_records.h"
 #include "manager/volumes/volume_deletion.h"
 #include "proto/snapshot_schedule.pb.h"
+#include "proto/stripe_root_service.pb.h"
 
 namespace twinblk {
 namespace {

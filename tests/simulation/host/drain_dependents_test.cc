@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "metadata/lease/witness_host.h"
+#include "metadata/record_keys.h"
 #include "support/cluster/scripted_fixture.h"
 
 namespace twinblk {
@@ -68,7 +69,7 @@ TEST_F(DrainDependentsTest, AttachedSnapshotBlocksTheDrainAndTheRemovalOfItsHost
   request.set_name(kSnapshotName);
   request.set_host(host.name);
   ASSERT_OK(
-      run_operation(cluster->call_manager(&Manager::detach_snapshot, request, 20s)).get_status());
+      get_status(run_operation(cluster->call_manager(&Manager::detach_snapshot, request, 20s))));
   ASSERT_OK(run_node_command(&Manager::drain_node, host));
   EXPECT_THAT(attach_snapshot(host).get_message(), HasSubstr("is draining"));
 }

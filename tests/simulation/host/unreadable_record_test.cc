@@ -88,7 +88,7 @@ TEST_F(UnreadableRecordTest, StalledDestageKeepsNoStripesAndResumesWithTheCopy) 
 TEST_F(UnreadableRecordTest, SalvageCompletesBesideAStalledDestage) {
   ASSERT_NO_FATAL_FAILURE(stall_destage_in_second_round());
   ASSERT_TRUE(simulator->run_until([&] { return !read_record().refusal().empty(); }, kTimeout));
-  ASSERT_OK(salvage_volume().get_status());
+  ASSERT_OK(get_status(salvage_volume()));
   EXPECT_EQ(read_backend_block(0), 1);
 }
 
@@ -123,7 +123,7 @@ TEST_F(UnreadableRecordTest, SnapshotBehindACorruptRecordStopsNoWrite) {
   admin::v1::CreateSnapshotsRequest request;
   request.add_names(fmt::format("{}@hourly", kVolumeName));
   ASSERT_OK(
-      run_operation(cluster->call_manager(&Manager::create_snapshots, request, 20s)).get_status());
+      get_status(run_operation(cluster->call_manager(&Manager::create_snapshots, request, 20s))));
   ASSERT_OK(write_block(*owner, kMarkedBlock, 1));
   ASSERT_NO_FATAL_FAILURE(write_range({0, 3000}, 2));
   ASSERT_OK(run_operation(destage_volume()));

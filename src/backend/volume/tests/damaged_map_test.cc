@@ -15,7 +15,11 @@ class DamagedMapTest : public SnapshotTest {
  protected:
   using Page = std::pair<FakeStripe*, std::uint32_t>;
 
-  void SetUp() override { open_volume(); }
+  void SetUp() override {
+    // Without padding, a stripe is collected only for its dead pages.
+    options.stripe_data_page_count = 63;
+    open_volume();
+  }
 
   // Returns the newest page that `decode_page` accepts.
   template <typename Decoder>

@@ -126,9 +126,9 @@ TEST_F(LostMetadataSalvageTest, CopyHasTheEncryptedLogOfADestroyedRoot) {
 TEST_F(LostMetadataSalvageTest, RootLeaseOfARefusedVolumeBlocksNoDrain) {
   start_cluster({0, 64});
   const std::vector<SimulatedNode*> lost_hosts = lose_both_copies("source");
-  ASSERT_OK(salvage_volume().get_status());
+  ASSERT_OK(get_status(salvage_volume()));
   const auto drain = make_request<admin::v1::DrainNodeRequest>(read_source().lease().host());
-  ASSERT_OK(run_command(&Manager::drain_node, drain).get_status());
+  ASSERT_OK(get_status(run_command(&Manager::drain_node, drain)));
   for (SimulatedNode* host : lost_hosts) {
     cluster->start_node(*host);
   }
