@@ -179,7 +179,7 @@ TimePoint find_lease_end(const proto::Fragment& fragment, const CopyReports& rep
 
 // Another host knows it as the owner or from the witness, whom an operator can overrule.
 Sequence find_committed_sequence(const proto::Fragment& fragment, const CopyReports& reports) {
-  Sequence committed{};
+  Sequence committed{fragment.is_rollback_risk_accepted() ? 0 : fragment.witnessed_sequence()};
   for (const auto& [host, report] : reports) {
     if (std::ranges::count(fragment.copies(), host, &proto::Copy::host) > 0 ||
         (!fragment.is_sealed() && !fragment.is_rollback_risk_accepted())) {

@@ -10,6 +10,7 @@
 #include "host/recovery/fragment_repairer.h"
 #include "host/recovery/tail_replication.h"
 #include "metadata/lease/lease_transitions.h"
+#include "metadata/lease/witness_host.h"
 
 namespace twinblk {
 namespace {
@@ -229,7 +230,8 @@ Future<Sequence> read_evidence(LeaseScope& scope, const proto::Fragment& open,
                                      : witnessed;
 }
 
-// Returns the result of `evidence`, or nothing if a copy restarts during a long wait for it.
+// Returns the result of `evidence`, or nothing if a copy restarts or the witness is drained during
+// a long wait for it.
 Future<std::optional<Sequence>> wait_for_evidence(LeaseScope& scope, const proto::Fragment& open,
                                                   const RecoveryPlan& plan,
                                                   const CopyReports& reports,
@@ -241,7 +243,9 @@ Future<std::optional<Sequence>> wait_for_evidence(LeaseScope& scope, const proto
     timer = scope.context.loop.sleep_for(kCopyProbeInterval);
     co_await wait_for_any(evidence, timer);
     const bool has_restarted_copy = co_await check_for_restarted_copy(scope, open, reports);
-    if (has_restarted_copy) {
+    const proto::Fragment* current = find_open_fragment(scope.metadata.get_record());
+    if (has_restarted_copy ||
+        (current != nullptr && get_witness_host(*current) != get_witness_host(open))) {
       co_return std::nullopt;
     }
   }

@@ -4,6 +4,7 @@
 
 #include <ranges>
 #include <set>
+#include <tuple>
 #include <vector>
 
 #include "manager/conversion/converter.h"
@@ -150,6 +151,7 @@ Future<Result<DrainProgress>> measure_host_drain(ManagerContext& context, std::s
   DrainProgress progress;
   progress.set_volume_count(volumes.size());
   std::vector<std::string> waits;
+  std::vector<Future<Status>> witness_releases;
   for (const proto::VolumeRecord& volume : volumes) {
     const VolumeHealth health = assess_volume(cache, survey, volume, visibility);
     progress.set_remaining_bytes(progress.remaining_bytes() + health.holder_report.dirty_bytes());
@@ -158,6 +160,13 @@ Future<Result<DrainProgress>> measure_host_drain(ManagerContext& context, std::s
     } else {
       waits.push_back(describe_wait(cache, survey, volume, health, host));
     }
+    if (find_witnessed_fragment(volume, host) != nullptr && health.is_refused) {
+      witness_releases.push_back(release_witness(context, volume, host));
+    }
+  }
+  // The next measurement shows their results.
+  for (Future<Status>& release : witness_releases) {
+    std::ignore = co_await release;
   }
   progress.set_is_blocked(waits.empty() && !blockers.empty());
   add_reasons(progress, std::move(blockers));

@@ -5,6 +5,7 @@
 #include <set>
 #include <utility>
 
+#include "host/mirror/copy_report.h"
 #include "manager/snapshots/snapshot_exports.h"
 #include "manager/status/fleet_survey.h"
 #include "metadata/lease/witness_host.h"
@@ -25,6 +26,29 @@ const proto::Fragment* find_witnessed_fragment(const proto::VolumeRecord& volume
                                                const std::string& host) {
   const proto::Fragment* open = find_open_fragment(volume);
   return open != nullptr && get_witness_host(*open) == host ? open : nullptr;
+}
+
+Future<Status> release_witness(ManagerContext& context, proto::VolumeRecord volume,
+                               std::string host) {
+  constexpr Duration kInspectionTimeout = std::chrono::seconds(1);
+  const proto::NodeRecord* node = context.cache.find_node(host);
+  if (node == nullptr) {
+    co_return make_error(ErrorCode::kNotFound, "no node named {} is registered", host);
+  }
+  proto::InspectCopyRequest request;
+  request.set_volume_id(volume.id());
+  request.set_shard_key(volume.shard_key());
+  const Endpoint endpoint = get_volume_endpoint(*node, volume);
+  const Result<proto::CopyReport> response =
+      co_await context.call_shard<proto::CopyReport>(endpoint, request, kInspectionTimeout);
+  CO_RETURN_IF_ERROR(response);
+  const CopyReport report{.body = *response};
+  proto::Fragment& open = *volume.mutable_fragments()->rbegin();
+  open.set_witnessed_sequence(to_integer(report.get_committed_sequence(Epoch{open.epoch()})));
+  open.mutable_copies()->rbegin()->clear_witness_host();
+  const Result<proto::VolumeRecord> stored =
+      co_await context.records.write_record(make_volume_key(volume.id()), volume);
+  co_return stored.get_status();
 }
 
 std::vector<std::string> list_record_blockers(const ManagerContext& context,

@@ -13,6 +13,11 @@ namespace twinblk {
 const proto::Fragment* find_witnessed_fragment(const proto::VolumeRecord& volume,
                                                const std::string& host);
 
+// Moves what the witness `host` knows into the record of `volume`, and ends its role. It is for a
+// volume whose lease holder does not open another fragment. It fails if `host` does not answer.
+Future<Status> release_witness(ManagerContext& context, proto::VolumeRecord volume,
+                               std::string host);
+
 // Describes each attached snapshot of `host`, and each unreadable record that may name it. Only an
 // operator ends these.
 std::vector<std::string> list_record_blockers(const ManagerContext& context,

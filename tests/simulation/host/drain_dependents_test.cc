@@ -88,6 +88,27 @@ TEST_F(DrainDependentsTest, RecoveryFromTwoCrashesDoesNotWaitForADrainedWitness)
   EXPECT_EQ(read_block(*owner, 0), 1);
 }
 
+TEST_F(DrainDependentsTest, EvidenceOfAWitnessOutlastsItsDrainWhileBothCopiesAreDown) {
+  options.host_count = 3;
+  start_cluster();
+  SimulatedNode& witness = cluster->get_node(get_witness_host(read_record().fragments(0)));
+  ASSERT_OK(write_block(*owner, 0, 1));
+  const std::array snapshots = {owner->devices.front()->take_snapshot(),
+                                mirror->devices.front()->take_snapshot()};
+  ASSERT_OK(write_block(*owner, 0, 2));
+  simulator->run_for(1ms);
+  cluster->crash_node(*owner, CrashMode::kPowerLoss);
+  cluster->crash_node(*mirror, CrashMode::kPowerLoss);
+  ASSERT_OK(run_node_command(&Manager::drain_node, witness));
+  cluster->wipe_node(witness);
+  owner->devices.front()->restore_snapshot(snapshots[0]);
+  mirror->devices.front()->restore_snapshot(snapshots[1]);
+  cluster->start_node(*owner);
+  cluster->start_node(*mirror);
+  ASSERT_TRUE(simulator->run_until([&] { return !read_record().refusal().empty(); }, kTimeout));
+  EXPECT_THAT(read_record().refusal(), HasSubstr("committed_sequence=2"));
+}
+
 TEST_F(DrainDependentsTest, DrainWaitsForTheUsageOfAVolumeThatHasMoved) {
   ASSERT_NO_FATAL_FAILURE(read_and_move_volume());
   ASSERT_OK(run_node_command(&Manager::drain_node, *owner));
