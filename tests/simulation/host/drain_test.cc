@@ -102,7 +102,8 @@ TEST_F(DrainTest, OwnerWithOutdatedPartnersCannotChooseDrainedHost) {
   start_cluster();
   SimulatedNode& spare = find_spare_host();
   const std::uint64_t refusal_count = get_probe_counter("manager.draining_mirror_refused");
-  ASSERT_OK(drain_node(spare));
+  // The drain of this witness completes only after the owner has learned of it.
+  ASSERT_OK(get_status(run_operation(start_drain(*cluster, spare, DrainNodeRequest::START))));
   cluster->crash_node(*mirror, CrashMode::kProcessKill);
   Future<Status> write = get_guest(*owner).write_blocks({7, 1}, 1);
   simulator->run_for(5s);

@@ -88,7 +88,8 @@ bool ErrorChecker::is_permitted(const Status& error) const {
     return is_group_loss_permitted_ || is_log_loss_permitted_;
   }
   if (!absl::StrContains(std::string(error.get_message()), " is refused because ") ||
-      absl::StrContains(std::string(error.get_message()), "has its root")) {
+      absl::StrContains(std::string(error.get_message()), "has its root") ||
+      absl::StrContains(std::string(error.get_message()), "its map has lost")) {
     return is_group_loss_permitted_;
   }
   return is_log_loss_permitted_ || is_refusal_permitted();
