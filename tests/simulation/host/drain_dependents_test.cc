@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "metadata/lease/witness_host.h"
+#include "metadata/record_keys.h"
 #include "support/cluster/scripted_fixture.h"
 
 namespace twinblk {
@@ -68,7 +69,7 @@ TEST_F(DrainDependentsTest, AttachedSnapshotBlocksTheDrainAndTheRemovalOfItsHost
   request.set_name(kSnapshotName);
   request.set_host(host.name);
   ASSERT_OK(
-      run_operation(cluster->call_manager(&Manager::detach_snapshot, request, 20s)).get_status());
+      get_status(run_operation(cluster->call_manager(&Manager::detach_snapshot, request, 20s))));
   ASSERT_OK(run_node_command(&Manager::drain_node, host));
   EXPECT_THAT(attach_snapshot(host).get_message(), HasSubstr("is draining"));
 }
@@ -85,6 +86,27 @@ TEST_F(DrainDependentsTest, RecoveryFromTwoCrashesDoesNotWaitForADrainedWitness)
   cluster->start_node(*owner);
   cluster->start_node(*mirror);
   EXPECT_EQ(read_block(*owner, 0), 1);
+}
+
+TEST_F(DrainDependentsTest, EvidenceOfAWitnessOutlastsItsDrainWhileBothCopiesAreDown) {
+  options.host_count = 3;
+  start_cluster();
+  SimulatedNode& witness = cluster->get_node(get_witness_host(read_record().fragments(0)));
+  ASSERT_OK(write_block(*owner, 0, 1));
+  const std::array snapshots = {owner->devices.front()->take_snapshot(),
+                                mirror->devices.front()->take_snapshot()};
+  ASSERT_OK(write_block(*owner, 0, 2));
+  simulator->run_for(1ms);
+  cluster->crash_node(*owner, CrashMode::kPowerLoss);
+  cluster->crash_node(*mirror, CrashMode::kPowerLoss);
+  ASSERT_OK(run_node_command(&Manager::drain_node, witness));
+  cluster->wipe_node(witness);
+  owner->devices.front()->restore_snapshot(snapshots[0]);
+  mirror->devices.front()->restore_snapshot(snapshots[1]);
+  cluster->start_node(*owner);
+  cluster->start_node(*mirror);
+  ASSERT_TRUE(simulator->run_until([&] { return !read_record().refusal().empty(); }, kTimeout));
+  EXPECT_THAT(read_record().refusal(), HasSubstr("committed_sequence=2"));
 }
 
 TEST_F(DrainDependentsTest, DrainWaitsForTheUsageOfAVolumeThatHasMoved) {
