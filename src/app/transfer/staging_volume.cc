@@ -1,6 +1,7 @@
 #include "app/transfer/staging_volume.h"
 
 #include <random>
+#include <set>
 #include <tuple>
 
 #include "metadata/transfer.h"
@@ -32,21 +33,33 @@ Status delete_volume(TransferSession& session, const std::string& name) {
   return session.call_manager<api::DeleteVolumeResponse>(request).get_status();
 }
 
-Status delete_other_attempts(TransferSession& session, const std::string& prefix,
-                             const std::string& own_name) {
+// Returns the name of this attempt, and deletes the others. A refused volume is neither used nor
+// deleted: a restored record may be older than the end of its transfer.
+Result<std::string> replace_other_attempts(TransferSession& session, const std::string& prefix,
+                                           const std::string& attempt_key) {
   constexpr std::uint32_t kMaxAttemptCount = 16;
   api::ListVolumesRequest request;
   request.set_page_token(prefix);
   request.set_page_size(kMaxAttemptCount);
   const auto page = session.call_manager<api::ListVolumesResponse>(request);
   RETURN_IF_ERROR(page);
+  std::set<std::string> refused_names;
+  for (const api::Volume& volume : page->volumes()) {
+    if (volume.state() == "refused") {
+      refused_names.insert(volume.name());
+    }
+  }
+  std::string own_name = prefix + compute_name_part(attempt_key);
+  while (refused_names.contains(own_name)) {
+    own_name = prefix + compute_name_part(own_name);
+  }
   for (const api::Volume& volume : page->volumes()) {
     if (volume.name().starts_with(prefix) && is_staging_name(volume.name()) &&
-        volume.name() != own_name) {
+        volume.name() != own_name && !refused_names.contains(volume.name())) {
       RETURN_IF_ERROR(delete_volume(session, volume.name()));
     }
   }
-  return {};
+  return own_name;
 }
 
 Status require_unused_name(TransferSession& session, const std::string& name) {
@@ -85,11 +98,12 @@ Status create_filled_volume(TransferSession& session, const StagingOptions& opti
   const std::string prefix =
       std::string(kStagingNamePrefix) + compute_name_part(options.volume.name());
   api::CreateVolumeRequest creation = options.volume;
-  creation.set_name(
-      prefix + compute_name_part(fmt::format(
-                   "{} {}", options.resume_key.value_or(fmt::format("{} {}", random(), random())),
-                   creation.paid_iops())));
-  RETURN_IF_ERROR(delete_other_attempts(session, prefix, creation.name()));
+  const std::string attempt_key =
+      fmt::format("{} {}", options.resume_key.value_or(fmt::format("{} {}", random(), random())),
+                  creation.paid_iops());
+  const Result<std::string> name = replace_other_attempts(session, prefix, attempt_key);
+  RETURN_IF_ERROR(name);
+  creation.set_name(*name);
   const auto staging = session.call_manager<api::Volume>(creation);
   RETURN_IF_ERROR(staging);
   Status status = fill_and_publish(session, options, *staging, write_contents);

@@ -197,8 +197,15 @@ Future<Status> change_unless_deleted(Operation& operation, std::uint64_t volume_
   if (!root.is_ok() || root->is_tombstone()) {
     co_return root.get_status();
   }
+  // A restore has made the image pending again. Its snapshot exists, or is gone for good.
+  if (is_hidden(*volume)) {
+    changes.clear_added_snapshot_ids();
+  }
   auto change = change_root(operation, volume_id, std::move(changes));
   const Result<proto::SnapshotCatalog> catalog = co_await change;
+  if (is_hidden(*volume) && catalog.get_status().get_code() == ErrorCode::kNotFound) {
+    co_return Status();
+  }
   co_return catalog.get_status();
 }
 

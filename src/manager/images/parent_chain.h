@@ -3,7 +3,8 @@
 #include <cstdint>
 #include <vector>
 
-#include "manager/store/metadata_cache.h"
+#include "manager/context.h"
+#include "proto/stripe_root.pb.h"
 
 namespace twinblk {
 
@@ -11,5 +12,10 @@ namespace twinblk {
 // every volume that a read of `volume` may need.
 std::vector<std::uint64_t> list_ancestor_ids(const MetadataCache& cache,
                                              const proto::VolumeRecord& volume);
+
+// Stores in the new `clone` the ancestors that the roots name beyond the first one without a
+// record.
+Future<Status> add_unlisted_ancestors(ManagerContext& context, proto::Root parent_root,
+                                      proto::VolumeRecord& clone);
 
 }  // namespace twinblk

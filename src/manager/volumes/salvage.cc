@@ -5,6 +5,7 @@
 #include "backend/root/root_client.h"
 #include "base/probe.h"
 #include "manager/images/clone_creation.h"
+#include "manager/images/parent_chain.h"
 #include "manager/volumes/attachment.h"
 #include "manager/volumes/root_changes.h"
 #include "manager/volumes/salvage_scan.h"
@@ -116,6 +117,8 @@ Future<Result<NamedVolume>> create_target(Operation& operation,
   record.set_weight(source.weight());
   record.set_limit_iops(source.limit_iops());
   *record.mutable_parent() = make_parent(source, /*snapshot_id=*/0, *size_bytes);
+  const Status status = co_await add_unlisted_ancestors(operation.context, *root, record);
+  CO_RETURN_IF_ERROR(status);
   CO_RETURN_IF_ERROR(assign_root_group(operation, record));
   Transaction conditions;
   co_return co_await insert_volume(operation, std::move(target), std::move(conditions));

@@ -113,8 +113,9 @@ void RestoreOperator::close_manager_ports(bool is_closed) {
 void RestoreOperator::replace_etcd(const KeyValueList& contents,
                                    std::initializer_list<NodeType> crashed_types) {
   for (const KeyValue& entry : cluster.get_metadata_server().read_prefix("").entries) {
-    CHECK(find_merge_rule(entry.key).has_value(), "etcd key={} has no rule in merge_rules.cc",
-          entry.key);
+    // Some tests add filler keys, to advance the revision or to enlarge the metadata.
+    CHECK(entry.key.starts_with("filler") || find_merge_rule(entry.key).has_value(),
+          "etcd key={} has no rule in merge_rules.cc", entry.key);
   }
   cluster.get_metadata_server().set_available(false);
   // A volume may be refused if its host loses power before the journal has its latest record.

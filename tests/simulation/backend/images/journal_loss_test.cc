@@ -49,5 +49,38 @@ TEST_F(JournalLossTest, SalvageIncludesTheBlocksBeyondTheSizeInTheBackup) {
   EXPECT_EQ(read_blocks("copy", kLastRange), 3);
 }
 
+TEST_F(JournalLossTest, SalvagedCopyReadsAncestorsThatTheRestoreDoesNotList) {
+  start_cluster();
+  create_image("base");
+  attach_new_clone("template", "base");
+  write_blocks("template", {128, 128}, 2);
+  create_image("golden", "template");
+  attach_new_clone("vm", "golden");
+  // As if only the journal of the clone's host had survived.
+  const std::uint64_t vm_id = apply_command(&Manager::show_volume, "vm").id();
+  take_backup();
+  ASSERT_NO_FATAL_FAILURE(refuse_volumes());
+  Transaction erasure;
+  auto ids =
+      *parse_record<proto::ClusterRecord>(cluster->get_metadata_server().read_key("cluster"));
+  ids.set_first_volume_id(vm_id);
+  add_conditional_write(erasure, "cluster", ids);
+  erasure.comparisons.clear();
+  for (const proto::VolumeRecord& record : read_volume_records(*cluster)) {
+    if (record.id() != vm_id) {
+      erasure.mutations.push_back({make_volume_key(record.id()), std::nullopt});
+      erasure.mutations.push_back({make_name_key(record.name()), std::nullopt});
+    }
+  }
+  ASSERT_OK(get_status(cluster->get_metadata_server().commit(erasure)));
+
+  auto salvage = make_request<api::SalvageVolumeRequest>("vm");
+  salvage.set_target_name("copy");
+  ASSERT_OK(get_status(run_command(&Manager::salvage_volume, salvage)));
+  attach_volume("copy", "host2");
+  EXPECT_EQ(read_blocks("copy", {0, 128}), 1);
+  EXPECT_EQ(read_blocks("copy", {128, 128}), 2);
+}
+
 }  // namespace
 }  // namespace twinblk
