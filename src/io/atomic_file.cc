@@ -45,7 +45,8 @@ Status sync_parent_directory(const std::filesystem::path& path) {
 Status create_file_atomically(const std::filesystem::path& path, mode_t mode,
                               ExistingFile existing_file,
                               const std::function<Status(int descriptor)>& write_contents) {
-  const std::string temporary_path = path.string() + ".tmp";
+  // An operator's own file may be named FILE.tmp.
+  const std::string temporary_path = path.string() + ".twinblk.tmp";
   const Result<FileDescriptor> file = open_temporary_file(temporary_path, mode);
   RETURN_IF_ERROR(file);
   Status status = write_contents(file->get());

@@ -41,10 +41,10 @@ INSTANTIATE_TEST_SUITE_P(Media, FileDeviceTest, ::testing::Values(::testing::Tem
                          [](const auto& test) { return test.index == 0 ? "Disk" : "Tmpfs"; });
 
 TEST_P(FileDeviceTest, NewFileIsAllocatedAndZeroedDespiteAnInterruptedCreation) {
-  std::ofstream(options.path.string() + ".tmp") << "partial";
+  std::ofstream(options.path.string() + ".twinblk.tmp") << "partial";
   EXPECT_TRUE(has_contents(*open_device(), 0, Buffer::allocate_zeroed(kFileSize)));
   EXPECT_GE(get_allocated_bytes(), kFileSize);
-  EXPECT_FALSE(std::filesystem::exists(options.path.string() + ".tmp"));
+  EXPECT_FALSE(std::filesystem::exists(options.path.string() + ".twinblk.tmp"));
 }
 
 TEST_P(FileDeviceTest, SparseFileIsNotAllocated) {

@@ -9,6 +9,7 @@
 #include "manager/images/image_catalog.h"
 #include "manager/images/snapshot_access.h"
 #include "manager/images/snapshot_references.h"
+#include "manager/restore/metadata_completeness.h"
 #include "manager/store/image_table.h"
 #include "manager/volumes/attachment.h"
 #include "manager/volumes/root_changes.h"
@@ -206,6 +207,13 @@ Future<Result<admin::v1::Image>> try_create_image(Operation& operation,
 
   Status status = co_await complete_root_creation(operation, volume->view);
   CO_RETURN_IF_ERROR(status);
+  // A refusal has marked it incomplete, and a lift may show that it is the only copy of its data.
+  if (record->image().size_bytes() != 0 && !require_complete_metadata(operation.context).is_ok()) {
+    co_return make_error(ErrorCode::kAlreadyExists,
+                         "image {0} may be intact, and a later `twinblk metadata restore` may "
+                         "verify it; choose another name or run `twinblk image delete {0}`",
+                         request.name());
+  }
   // Only a clone can read an image.
   status = co_await require_key_capacity(operation.context, volume->get_record());
   CO_RETURN_IF_ERROR(status);

@@ -143,10 +143,13 @@ class HistoryMerger {
     for (auto& record : list_records<proto::ImageRecord>(input_.former, kImageKeyPrefix)) {
       add_image(std::move(record));
     }
-    for (auto& volume : list_records<proto::VolumeRecord>(input_.former, kVolumeKeyPrefix)) {
+    auto volumes = list_records<proto::VolumeRecord>(input_.former, kVolumeKeyPrefix);
+    erase_refused_names(volumes);
+    for (proto::VolumeRecord& volume : volumes) {
       add_volume(std::move(volume));
     }
     replace_snapshot_records(input_.former, lifted_ids_, values_);
+    end_outdated_exports(input_.former, former_cluster_, values_);
     if (former_cluster_.first_volume_id() != 0) {
       store_record(values_, std::string(kClusterKey), unite_id_ranges(former_cluster_, cluster_));
     }
@@ -155,6 +158,16 @@ class HistoryMerger {
   }
 
  private:
+  // The former history may have given such a name to another volume.
+  void erase_refused_names(const std::vector<proto::VolumeRecord>& former_volumes) {
+    for (const proto::VolumeRecord& volume : former_volumes) {
+      const auto current = find_record<proto::VolumeRecord>(values_, make_volume_key(volume.id()));
+      if (current && is_unverified(*current)) {
+        erase_name(values_, *current);
+      }
+    }
+  }
+
   void merge_revocations() {
     if (const auto former = find_record<proto::RevocationRecord>(input_.former, kRevocationsKey)) {
       auto merged =

@@ -4,6 +4,7 @@
 
 #include "manager/restore/history_merger.h"
 #include "proto/conversion.pb.h"
+#include "proto/snapshot_records.pb.h"
 #include "proto/snapshot_schedule.pb.h"
 
 namespace twinblk {
@@ -59,6 +60,44 @@ TEST_F(LiftedRecordsTest, VolumeHasTheSchedulesOfTheVerifiedHistory) {
   merge_with_refusal();
   EXPECT_FALSE(values.contains(deleted_key));
   EXPECT_TRUE(values.contains(added_key));
+}
+
+TEST_F(LiftedRecordsTest, VolumeKeepsTheNameThatItTookFromALaterOne) {
+  const auto store_volume = [](PlanValues& history, std::uint64_t id, const std::string& name,
+                               bool is_refused) {
+    proto::VolumeRecord record;
+    record.set_id(id);
+    record.set_name(name);
+    if (is_refused) {
+      refuse_volume(record, "no replica");
+    }
+    proto::NameRecord name_record;
+    name_record.set_volume_id(id);
+    store_record(history, make_volume_key(id), record);
+    store_record(history, make_name_key(name), name_record);
+  };
+  store_volume(values, kVolumeId - 1, "previous", true);
+  store_volume(values, kVolumeId, "vm", true);
+  store_volume(former, kVolumeId - 1, "vm", false);
+  store_volume(former, kVolumeId, "broken", false);
+  merge_histories({former, RestoreReports(), /*generation=*/2}, values);
+  const auto name = find_record<proto::NameRecord>(values, make_name_key("vm"));
+  ASSERT_TRUE(name.has_value());
+  EXPECT_EQ(name->volume_id(), kVolumeId - 1);
+}
+
+TEST_F(LiftedRecordsTest, EndedExportOfADeletedVolumeStaysEnded) {
+  volume.set_deletion_phase(proto::VolumeRecord::EMPTIED);
+  proto::SnapshotExportRecord record;
+  record.set_id(7);
+  record.set_host("host0");
+  record.set_volume_name("vm");
+  record.mutable_snapshot()->set_name("monday");
+  record.mutable_snapshot()->set_volume_id(kVolumeId);
+  const std::string key = "snapshot_exports/host0/vm@monday";
+  store_record(values, key, record);
+  merge_with_refusal();
+  EXPECT_FALSE(values.contains(key));
 }
 
 TEST_F(LiftedRecordsTest, AcceptedLossStillPermitsSalvage) {

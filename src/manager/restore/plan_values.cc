@@ -18,16 +18,19 @@ std::multimap<std::uint64_t, std::string> list_object_keys(const PlanValues& val
   return keys;
 }
 
+void erase_name(PlanValues& values, const proto::VolumeRecord& volume) {
+  const std::string key = make_name_key(volume.name());
+  const auto name = find_record<proto::NameRecord>(values, key);
+  if (name ? name->volume_id() == volume.id() : !is_hidden(volume)) {
+    values.erase(key);
+  }
+}
+
 void erase_object(PlanValues& values, const std::string& key) {
   if (key.starts_with(kImageKeyPrefix)) {
     values.erase(key);
   } else if (const auto volume = find_record<proto::VolumeRecord>(values, key)) {
-    // The name of a hidden volume, or of an image's volume, may be another's.
-    const std::string name_key = make_name_key(volume->name());
-    if (const auto name = find_record<proto::NameRecord>(values, name_key);
-        name ? name->volume_id() == volume->id() : !is_hidden(*volume)) {
-      values.erase(name_key);
-    }
+    erase_name(values, *volume);
     values.erase(key);
   }
 }

@@ -51,6 +51,8 @@ void store_record(PlanValues& values, const std::string& key, Record record) {
 
 // The keys of the volumes and images, by id. A converted image has the id of its hidden volume.
 std::multimap<std::uint64_t, std::string> list_object_keys(const PlanValues& values);
+// Erases the volume's name, unless that denotes another volume.
+void erase_name(PlanValues& values, const proto::VolumeRecord& volume);
 // Erases an image, or a volume and its name.
 void erase_object(PlanValues& values, const std::string& key);
 // The same for an object whose deletion is known. A volume gets its pending tombstone, or stays

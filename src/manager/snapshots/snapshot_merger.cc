@@ -1,6 +1,8 @@
 #include "manager/snapshots/snapshot_merger.h"
 
+#include "manager/snapshots/snapshot_exports.h"
 #include "manager/snapshots/snapshot_records.h"
+#include "metadata/snapshot_export.h"
 #include "proto/snapshot_schedule.pb.h"
 
 namespace twinblk {
@@ -33,6 +35,21 @@ void replace_snapshot_records(const PlanValues& former, const std::set<std::uint
   for (const auto& [key, value] : former) {
     if (volume_ids.contains(find_owning_volume_id(former, key))) {
       values.emplace(key, value);
+    }
+  }
+}
+
+void end_outdated_exports(const PlanValues& former, const proto::ClusterRecord& former_cluster,
+                          PlanValues& values) {
+  using Export = proto::SnapshotExportRecord;
+  for (const Export& record : list_records<Export>(values, kSnapshotExportKeyPrefix)) {
+    const std::uint64_t volume_id = record.snapshot().volume_id();
+    const auto volume = find_record<proto::VolumeRecord>(values, make_volume_key(volume_id));
+    const std::string key = make_snapshot_export_key(record.host(), get_export_name(record));
+    if ((!volume || is_hidden(*volume)) && is_volume_id_allocated(former_cluster, volume_id) &&
+        find_record<Export>(former, key).value_or(Export()).id() != record.id()) {
+      values.erase(key);
+      store_record(values, make_ended_export_key(record), record);
     }
   }
 }

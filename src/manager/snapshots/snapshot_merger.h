@@ -12,4 +12,9 @@ namespace twinblk {
 void replace_snapshot_records(const PlanValues& former, const std::set<std::uint64_t>& volume_ids,
                               PlanValues& values);
 
+// Ends the exports of deleted volumes that `former` has ended. A refusal has taken them from an
+// older source, and no command can have created one since.
+void end_outdated_exports(const PlanValues& former, const proto::ClusterRecord& former_cluster,
+                          PlanValues& values);
+
 }  // namespace twinblk

@@ -38,6 +38,10 @@ Status check_existing_target(const Operation& operation, const proto::VolumeReco
   if (salvage.is_complete() && salvage.command_id() == operation.get_command_id()) {
     return {};
   }
+  // It may have been completed and written since the record was stored.
+  if (is_unverified(record)) {
+    return make_outdated_target_error(source, record.name(), "is refused itself");
+  }
   if (record.attachment().generation() != 0) {
     return make_outdated_target_error(source, record.name(), "was attached since");
   }

@@ -56,6 +56,7 @@ TEST_F(ImageLineageTest, VolumeAtTheKeyLimitGivesNoImageAndNoCloneRecordButCanBe
   for (std::uint64_t generation = 1; generation <= kMaxAncestorCount; ++generation) {
     ASSERT_OK(advance_generation(generation));
     apply_command(&Manager::flatten_volume, volume_name);
+    apply_command(&Manager::delete_image, fmt::format("golden{}", generation));
   }
   const auto image = run_command(&Manager::create_image, make_image_request("last", volume_name));
   EXPECT_THAT(image.get_status().get_message(), HasSubstr("48 encrypted volumes"));

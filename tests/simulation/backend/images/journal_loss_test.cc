@@ -82,5 +82,20 @@ TEST_F(JournalLossTest, SalvagedCopyReadsAncestorsThatTheRestoreDoesNotList) {
   EXPECT_EQ(read_blocks("copy", {128, 128}), 2);
 }
 
+TEST_F(JournalLossTest, ImageThatARefusalMarksIncompleteIsNotReplaced) {
+  start_cluster();
+  create_image("golden");
+  delete_volume("source");
+  create_volume("other");
+  take_backup();
+  ASSERT_NO_FATAL_FAILURE(refuse_volumes());
+  create_volume("source");
+  const auto image = run_command(&Manager::create_image, make_image_request("golden", "source"));
+  EXPECT_EQ(image.get_status().get_code(), ErrorCode::kAlreadyExists);
+  ASSERT_NO_FATAL_FAILURE(lift_refusal());
+  attach_new_clone("clone", "golden");
+  EXPECT_EQ(read_blocks("clone", {0, 256}), 1);
+}
+
 }  // namespace
 }  // namespace twinblk

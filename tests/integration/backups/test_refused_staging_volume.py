@@ -1,0 +1,31 @@
+"""A restored record may show the volume of a finished import under its staging name."""
+
+import subprocess
+from pathlib import Path
+
+from local_cluster import BINARY, MIB, LocalCluster, wait_until
+
+
+def test_import_keeps_a_refused_staging_volume_of_its_name(
+    cluster: LocalCluster, scratch_directory: Path
+) -> None:
+    image_path, backup_path = scratch_directory / "disk.raw", scratch_directory / "cluster.backup"
+    image_path.write_bytes(b"x" * MIB)
+    command = ["volume", "import", "vm", str(image_path), "--iops", "1000"]
+    # Without hosts, the import waits with its staging volume.
+    cluster.kill_nodes(cluster.get_nodes("host"))
+    with subprocess.Popen([BINARY, *command, "--config", cluster.config]) as process:
+        try:
+            wait_until(lambda: cluster.run_json("volume", "list"), "the staging volume exists")
+            cluster.run("metadata", "backup", backup_path)
+        finally:
+            process.kill()
+
+    cluster.kill_nodes(name for name, pid in cluster.get_pids().items() if pid)
+    cluster.erase_data_directory("etcd0")
+    for path in cluster.directory.glob("*/data/*.journal"):
+        path.unlink()
+    cluster.run("cluster", "up", cluster.directory, "--timeout", "5s", expected_exit_code=None)
+    (staging_name,) = cluster.run_json("metadata", "restore", backup_path)["refused_volumes"]
+    cluster.run(*command)
+    assert {volume["name"] for volume in cluster.run_json("volume", "list")} == {staging_name, "vm"}
