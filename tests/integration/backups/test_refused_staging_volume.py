@@ -4,6 +4,7 @@ import subprocess
 from pathlib import Path
 
 from local_cluster import BINARY, MIB, LocalCluster, wait_until
+from upgraded_cluster import NodeProcesses
 
 
 def test_import_keeps_a_refused_staging_volume_of_its_name(
@@ -25,7 +26,11 @@ def test_import_keeps_a_refused_staging_volume_of_its_name(
     cluster.erase_data_directory("etcd0")
     for path in cluster.directory.glob("*/data/*.journal"):
         path.unlink()
-    cluster.run("cluster", "up", cluster.directory, "--timeout", "5s", expected_exit_code=None)
-    (staging_name,) = cluster.run_json("metadata", "restore", backup_path)["refused_volumes"]
-    cluster.run(*command)
-    assert {volume["name"] for volume in cluster.run_json("volume", "list")} == {staging_name, "vm"}
+    with NodeProcesses(cluster) as processes:
+        cluster.start_node("etcd0")
+        for name in processes.nodes.keys() - {"etcd0"}:
+            processes.start_node(name)
+        wait_until(lambda: cluster.run("status", expected_exit_code=None).stdout, "a manager runs")
+        (staging_name,) = cluster.run_json("metadata", "restore", backup_path)["refused_volumes"]
+        cluster.run(*command)
+        assert {item["name"] for item in cluster.run_json("volume", "list")} == {staging_name, "vm"}

@@ -1,0 +1,16 @@
+# A salvage truncated a volume that had grown after the backup
+
+**Found by** an independent tester (a model; part: upgrade), with `salvage_truncates_grown_volume`. The copy had the
+backup's 16 MiB of 48, and reported no unreadable block.
+
+**Cause.** The size came from the unverified record. A root has no size. The conversion had the same mistake: it limited
+the legacy layer of an unverified volume to the recorded size, and a lift kept that limit.
+
+**Fix.** For an unverified source, the salvage reads the map and ends the copy at the last written block, if that is
+beyond the recorded size. The legacy layer of such a volume reaches to its last chunk with data.
+
+Growing the source's record was rejected, because a lift keeps the larger size. Unwritten blocks at the real end remain
+unknown, so the guide says to grow the copy.
+
+**Test.** `JournalLossTest.SalvageIncludesTheBlocksBeyondTheSizeInTheBackup`. The legacy layer's part has no test, since
+no archived volume grew after its backup.
