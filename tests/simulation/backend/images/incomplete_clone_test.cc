@@ -63,11 +63,13 @@ TEST_F(IncompleteCloneTest, FailingCreationKeepsTheVolumeThatHasTakenItsName) {
   auto repetition = cluster->call_manager(&Manager::create_volume,
                                           make_clone_request("first", "source@a"), kTimeout);
   simulator.run_for(100ms);
+  apply_command(&Manager::delete_snapshot, "source@a");
+  // The lease holder learns of the deletion, and so never adds the snapshot.
+  simulator.run_for(2s);
   apply_command(&Manager::delete_volume, "first");
   auto rename = make_request<api::RenameVolumeRequest>("data");
   rename.set_new_name("first");
   ASSERT_OK(get_status(run_command(&Manager::rename_volume, rename)));
-  apply_command(&Manager::delete_snapshot, "source@a");
   ASSERT_FALSE(repetition.is_ready());
   set_destage_enabled(true);
   EXPECT_FALSE(simulator.run_until_ready(std::move(repetition)).is_ok());
