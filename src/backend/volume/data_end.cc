@@ -16,7 +16,7 @@ Future<Result<std::uint64_t>> find_data_end(EventLoop& loop, StripeStore& store,
   // As for a snapshot that is taken now, the load then includes the open generation.
   root.set_closed_generation_count(root.closed_generation_count() + 1);
   VolumeContext context(loop, store, root_register, std::move(options), std::move(root));
-  const Status status = co_await load_snapshot_map(context);
+  const Status status = co_await load_snapshot_map(context, /*snapshot_id=*/0);
   CO_RETURN_IF_ERROR(status);
   BlockReader reader(context);
   const ReadSource source{

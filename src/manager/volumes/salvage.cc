@@ -6,6 +6,7 @@
 #include "backend/volume/map_loader.h"
 #include "base/probe.h"
 #include "manager/images/clone_creation.h"
+#include "manager/images/parent_chain.h"
 #include "manager/images/snapshot_access.h"
 #include "manager/volumes/attachment.h"
 #include "manager/volumes/root_changes.h"
@@ -38,6 +39,10 @@ Status check_existing_target(const Operation& operation, const proto::VolumeReco
   }
   if (salvage.is_complete() && salvage.command_id() == operation.get_command_id()) {
     return {};
+  }
+  // It may have been completed and written since the record was stored.
+  if (is_unverified(record)) {
+    return make_outdated_target_error(source, record.name(), "is refused itself");
   }
   if (record.attachment().generation() != 0) {
     return make_outdated_target_error(source, record.name(), "was attached since");
@@ -176,8 +181,10 @@ Future<Result<NamedVolume>> create_target(Operation& operation,
   target.name.mutable_salvage()->set_is_full_copy(state.needs_full_copy);
   if (!state.needs_full_copy) {
     *record.mutable_parent() = make_parent(source, /*snapshot_id=*/0, *size_bytes);
+    const Status status = co_await add_unlisted_ancestors(operation.context, *state.root, record);
+    CO_RETURN_IF_ERROR(status);
   } else if (!list_source_keys(source, state).empty()) {
-    const Result<std::uint64_t> master_key_id = co_await select_master_key(operation.context);
+    const Result<std::uint64_t> master_key_id = co_await select_master_key(operation);
     CO_RETURN_IF_ERROR(master_key_id);
     record.set_master_key_id(*master_key_id);
   }
