@@ -257,10 +257,14 @@ Future<Result<admin::v1::ClusterStatus>> collect_cluster_status(AdminServices& s
   const FleetSurvey survey = co_await survey_shards(context, list_fleet_shards(cache), 0);
   Future<std::vector<std::string>> link_check =
       diagnose_storage_links(context, survey, services.placement.get_table());
+  Future<Status> reachability_check = verify_visibility(context, {}, list_silent_shards(survey));
   const RedundancyReport backend = co_await backend_check;
   const std::vector<std::string> link_faults = co_await link_check;
-  const Status visibility = co_await verify_visibility(
-      context, list_critical_shards(cache, survey, backend), list_silent_shards(survey));
+  Status visibility =
+      co_await verify_visibility(context, list_critical_shards(cache, survey, backend));
+  if (visibility.is_ok()) {
+    visibility = co_await reachability_check;
+  }
   const std::vector<Status> member_errors = co_await member_check;
   const std::vector<std::string> expiring_certificates = co_await certificate_check;
   const std::vector<std::string> lagging_replicas = co_await replica_check;
