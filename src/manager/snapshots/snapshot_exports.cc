@@ -1,8 +1,10 @@
 #include "manager/snapshots/snapshot_exports.h"
 
+#include "manager/images/snapshot_access.h"
 #include "manager/keys/root_keys.h"
 #include "manager/snapshots/snapshot_commands.h"
 #include "manager/volumes/root_changes.h"
+#include "manager/volumes/salvage.h"
 #include "manager/volumes/volume_catalog.h"
 #include "metadata/snapshot_export.h"
 
@@ -68,6 +70,25 @@ Future<Result<ExportRecord>> insert_export(Operation& operation, ExportRecord re
   co_return std::move(record);
 }
 
+// A volume whose map is lost commits nothing, so it frees no block either. Returns `refusal` unless
+// that is the cause, and the remaining map has the snapshots of `record`.
+Future<Status> permit_export_without_references(Operation& operation, const ExportRecord& record,
+                                                Status refusal) {
+  const std::uint64_t volume_id = record.snapshot().volume_id();
+  const auto volume = co_await operation.context.records.read_volume(volume_id);
+  CO_RETURN_IF_ERROR(volume);
+  const Result<bool> is_map_lost = co_await check_volume_map_is_lost(operation, volume_id);
+  if (!is_map_lost.is_ok() || !*is_map_lost) {
+    co_return refusal;
+  }
+  // The base is older than the snapshot.
+  const std::unique_ptr<LayeredVolume> snapshot = open_snapshot(
+      operation.context, {VolumeId{volume_id}, volume->root_group_id(), record.snapshot().id()});
+  const BlockRange first_block{0, 1};
+  const auto allocated = co_await snapshot->find_allocated_ranges(first_block);
+  co_return allocated.is_ok() ? Status() : refusal;
+}
+
 // B10: the references are committed before the host learns of the export.
 Future<Result<ExportRecord>> activate_export(Operation& operation, ExportRecord record) {
   // A restore that lost the record would leave references that nothing removes.
@@ -79,7 +100,12 @@ Future<Result<ExportRecord>> activate_export(Operation& operation, ExportRecord 
                                       record.snapshot().sequence(), record.base().sequence())}};
   const auto catalog =
       co_await change_root(operation, record.snapshot().volume_id(), std::move(changes), options);
-  CO_RETURN_IF_ERROR(catalog);
+  Status reference_status = catalog.get_status();
+  if (reference_status.get_code() == ErrorCode::kRefused) {
+    reference_status =
+        co_await permit_export_without_references(operation, record, reference_status);
+  }
+  CO_RETURN_IF_ERROR(reference_status);
   record.set_state(ExportRecord::ACTIVE);
   const std::string key = make_snapshot_export_key(record.host(), get_export_name(record));
   co_return co_await operation.context.records.write_record(key, std::move(record));

@@ -162,12 +162,13 @@ WrappedKeys list_source_keys(const proto::VolumeRecord& source, const SourceStat
 Future<Result<NamedVolume>> create_target(Operation& operation,
                                           const admin::v1::SalvageVolumeRequest& request,
                                           const proto::VolumeRecord& source,
-                                          const SourceState& state) {
-  Result<std::uint64_t> size_bytes = source.size_bytes();
-  if (!state.needs_full_copy) {
-    size_bytes = co_await find_salvage_size(operation.context, source, *state.root);
-    CO_RETURN_IF_ERROR(size_bytes);
-  }
+                                          const SourceState& state, const SalvagedLog& log) {
+  Future<Result<std::uint64_t>> size_query =
+      state.needs_full_copy
+          ? find_full_copy_size(operation.context, source, state.root.has_value(), log)
+          : find_salvage_size(operation.context, source, *state.root);
+  const Result<std::uint64_t> size_bytes = co_await size_query;
+  CO_RETURN_IF_ERROR(size_bytes);
   NamedVolume target;
   target.name.mutable_salvage()->set_source_name(source.name());
   target.name.mutable_salvage()->set_source_volume_id(source.id());
@@ -292,9 +293,10 @@ Future<Status> complete_full_copy(Operation& operation, const proto::VolumeRecor
   }
   salvage.set_source_sequence(sequence);
   salvage.set_has_outdated_blocks(state.root || log.has_gap());
-  RemainingContents contents{.log = log,
-                             .keys = list_source_keys(source, state),
-                             .block_count = divide_rounding_up(source.size_bytes(), kBlockSize)};
+  RemainingContents contents{
+      .log = log,
+      .keys = list_source_keys(source, state),
+      .block_count = divide_rounding_up(target.get_record().size_bytes(), kBlockSize)};
   if (!contents.keys.empty() && operation.context.master_keys == nullptr) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "volume {} is encrypted, but manager {} has no master key", source.name(),
@@ -320,7 +322,7 @@ Future<Status> salvage_into_target(Operation& operation,
     CO_RETURN_IF_ERROR(status);
   }
   if (!target.is_ok()) {
-    target = co_await create_target(operation, request, source, *state);
+    target = co_await create_target(operation, request, source, *state, log);
     CO_RETURN_IF_ERROR(target);
   }
   if (target->name.salvage().is_full_copy() != state->needs_full_copy) {
@@ -333,6 +335,15 @@ Future<Status> salvage_into_target(Operation& operation,
 }
 
 }  // namespace
+
+Future<Result<bool>> check_volume_map_is_lost(Operation& operation, std::uint64_t volume_id) {
+  const Result<proto::VolumeRecord> record =
+      co_await operation.context.records.read_volume(volume_id);
+  CO_RETURN_IF_ERROR(record);
+  const Result<proto::Root> root = co_await read_source_root(operation, *record);
+  CO_RETURN_IF_ERROR(root);
+  co_return co_await check_map_is_lost(operation, *record, *root);
+}
 
 Future<Result<admin::v1::Volume>> try_salvage_volume(
     Operation& operation, const admin::v1::SalvageVolumeRequest& request) {

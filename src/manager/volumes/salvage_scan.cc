@@ -24,6 +24,7 @@ constexpr std::uint64_t kRegionBlockCount = kGiB / kBlockSize;
 // A range that fails is read again in this many concurrent parts, so a batch takes three more
 // steps.
 constexpr std::uint64_t kSplitCount = 16;
+constexpr Duration kSpacePollInterval = std::chrono::seconds(1);
 
 // Adds the extents with data to `readable`, in any order.
 Future<Result<Ranges>> find_unreadable_ranges(BackendVolume& volume, BlockRange range,
@@ -213,8 +214,19 @@ class SalvageScan {
     co_return state.get_status();
   }
 
+  // B8: the remaining space belongs to the writes that hosts have acknowledged.
+  Future<> wait_for_space() {
+    const std::string pending_step = operation_.pending_step;
+    while (context_.volume_roots->get_groups().get_space().host_share_bytes == 0) {
+      operation_.pending_step = pending_step + ", and the storage nodes are full";
+      co_await context_.loop.sleep_for(kSpacePollInterval);
+    }
+    operation_.pending_step = pending_step;
+  }
+
   // Commits `extents` and, on top of them, the log's. Updates `unreadable` accordingly.
   Future<Status> copy_batch(BlockRange batch, std::vector<Extent> extents, Ranges& unreadable) {
+    co_await wait_for_space();
     Result<std::vector<Extent>> log_extents = co_await remaining_->log.read_extents(batch);
     CO_RETURN_IF_ERROR(log_extents);
     unreadable = subtract_ranges(unreadable, list_ranges(*log_extents));

@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "manager/context.h"
+#include "manager/volumes/salvaged_log.h"
 #include "proto/stripe_root.pb.h"
 
 namespace twinblk {
@@ -11,5 +12,10 @@ namespace twinblk {
 // be older than a growth, so the result then includes the last block that the backend holds.
 Future<Result<std::uint64_t>> find_salvage_size(ManagerContext& context, proto::VolumeRecord source,
                                                 proto::Root root);
+
+// The same for a source whose map or root is lost. The result also includes the blocks of `log`.
+Future<Result<std::uint64_t>> find_full_copy_size(ManagerContext& context,
+                                                  proto::VolumeRecord source, bool has_root,
+                                                  const SalvagedLog& log);
 
 }  // namespace twinblk

@@ -483,7 +483,7 @@ TEST_F(StripeVolumeTest, CollectionWaitsForCpuTimeOnlyWithinThePaidRateAndTheFre
 
 TEST_F(StripeVolumeTest, RootWithUnknownFeaturesIsRefused) {
   holder.reset();
-  storage.root->set_required_features(16);
+  storage.root->set_required_features(std::uint64_t{1} << 63);
   options.epoch = Epoch{2};
   EXPECT_EQ(run_operation(open_stripe_volume(loop, observer.store, observer.root, options))
                 .get_status()

@@ -1,14 +1,14 @@
 // A salvage returns what the log and the stripes hold of a volume whose map or root is lost.
 
 #include "backend/root/root_client.h"
-#include "clone_fixture.h"
+#include "journal_loss_fixture.h"
 
 namespace twinblk {
 namespace {
 
 using testing::HasSubstr;
 
-class LostMetadataSalvageTest : public CloneFixture {
+class LostMetadataSalvageTest : public JournalLossFixture {
  protected:
   LostMetadataSalvageTest() {
     options.host_count = 6;
@@ -51,6 +51,20 @@ class LostMetadataSalvageTest : public CloneFixture {
     }
   }
 
+  // A detachment writes a checkpoint.
+  void write_checkpoint() {
+    apply_command(&Manager::detach_volume, "source");
+    simulator.run_for(10s);
+    attach_volume("source", "host0");
+    simulator.run_for(1s);
+  }
+
+  Status attach_snapshot(const std::string& name) {
+    auto request = make_request<admin::v1::AttachSnapshotRequest>(name);
+    request.set_host("host1");
+    return run_command(&Manager::attach_snapshot, request).get_status();
+  }
+
   void destroy_storage() {
     admin::v1::AbandonStorageRequest request;
     request.set_accept_data_loss(true);
@@ -73,10 +87,7 @@ TEST_F(LostMetadataSalvageTest, LostRecordRefusesTheVolumeAndItsCopyHasTheCheckp
   delete_volume("source");
   attach_new_clone("source", "base", "host0");
   write_blocks("source", {10, 4}, 2);
-  apply_command(&Manager::detach_volume, "source");
-  simulator.run_for(10s);
-  attach_volume("source", "host0");
-  simulator.run_for(1s);
+  write_checkpoint();
   write_blocks("source", {11, 1}, 3);
   apply_command(&Manager::destage_volume, "source");
   write_blocks("source", {12, 1}, 4);
@@ -101,6 +112,64 @@ TEST_F(LostMetadataSalvageTest, LostRecordRefusesTheVolumeAndItsCopyHasTheCheckp
   EXPECT_EQ(read_blocks("copy", {12, 1}), 4);
   EXPECT_EQ(read_blocks("copy", {13, 2}), 0);
   EXPECT_EQ(read_blocks("copy", {15, 49}), 1);
+}
+
+TEST_F(LostMetadataSalvageTest, OnlySnapshotsBeforeTheLostRecordCanBeAttached) {
+  start_cluster({0, 64});
+  create_snapshot("source@old");
+  write_checkpoint();
+  write_blocks("source", {11, 1}, 3);
+  create_snapshot("source@new");
+  ASSERT_NO_FATAL_FAILURE(corrupt_last_commit_record());
+  restart_owner();
+  simulator.run_for(20s);
+  ASSERT_OK(attach_snapshot("source@old"));
+  EXPECT_EQ(read_blocks("source@old", {0, 64}), 1);
+  EXPECT_EQ(attach_snapshot("source@new").get_code(), ErrorCode::kRefused);
+  for (const char* name : {"source@old", "source@new"}) {
+    auto request = make_request<admin::v1::DetachSnapshotRequest>(name);
+    request.set_host("host1");
+    ASSERT_OK(get_status(run_command(&Manager::detach_snapshot, request)));
+  }
+  delete_volume("source");
+  expect_nothing_leaked();
+}
+
+TEST_F(LostMetadataSalvageTest, CopyIncludesTheBlocksBeyondTheSizeInTheBackup) {
+  constexpr BlockRange kLastRange{5000, 8};
+  start_cluster({0, 64});
+  take_backup();
+  auto update = make_request<admin::v1::UpdateVolumeRequest>("source");
+  update.set_size_bytes(kLastRange.get_end() * kBlockSize);
+  ASSERT_OK(get_status(run_command(&Manager::update_volume, update)));
+  write_blocks("source", kLastRange, 2);
+  write_checkpoint();
+  write_blocks("source", {11, 1}, 3);
+  apply_command(&Manager::destage_volume, "source");
+  ASSERT_NO_FATAL_FAILURE(corrupt_last_commit_record());
+  ASSERT_NO_FATAL_FAILURE(refuse_volumes());
+  const Result<admin::v1::Volume> copy = salvage_volume();
+  ASSERT_OK(copy.get_status());
+  EXPECT_TRUE(copy->has_outdated_blocks());
+  ASSERT_EQ(copy->size_bytes(), update.size_bytes());
+  attach_volume("copy", "host1");
+  EXPECT_EQ(read_blocks("copy", kLastRange), 2);
+}
+
+TEST_F(LostMetadataSalvageTest, CopyWaitsForSpaceInAFullCluster) {
+  constexpr std::uint64_t kStepBlockCount = 256;
+  constexpr std::uint64_t kBlockCount = 40 * kMiB / kBlockSize;
+  start_cluster({0, 64}, kBlockCount * kBlockSize);
+  for (std::uint64_t block = 0; block < kBlockCount; block += kStepBlockCount) {
+    write_blocks("source", {block, kStepBlockCount}, 2);
+  }
+  write_checkpoint();
+  write_blocks("source", {11, 1}, 3);
+  apply_command(&Manager::destage_volume, "source");
+  ASSERT_NO_FATAL_FAILURE(corrupt_last_commit_record());
+  restart_owner();
+  simulator.run_for(20s);
+  EXPECT_THAT(get_status(salvage_volume()).get_message(), HasSubstr("the storage nodes are full"));
 }
 
 TEST_F(LostMetadataSalvageTest, CopyHasTheEncryptedLogOfADestroyedRoot) {
