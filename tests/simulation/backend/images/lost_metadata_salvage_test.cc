@@ -34,21 +34,28 @@ class LostMetadataSalvageTest : public JournalLossFixture {
     cluster->start_node(cluster->get_node("host0"));
   }
 
-  void corrupt_last_commit_record() {
+  proto::Root read_source_root() {
     ScriptedFixture::Observer observer(*cluster);
     const auto root_register = observer.reader.open_root(read_source());
-    const proto::Root root = *simulator.run_until_ready(root_register->read_root());
-    ASSERT_TRUE(root.has_last_commit());
+    return *simulator.run_until_ready(root_register->read_root());
+  }
+
+  void corrupt_pages(std::uint64_t checksum) {
     for (const SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
       SimulatedDevice& device = *node->devices.front();
       for (const std::uint64_t page : device.get_written_blocks()) {
         if (compute_block_checksum(
-                device.get_contents(page * kBlockSize, kBlockSize).get_bytes()) ==
-            root.last_commit().last_page_checksum()) {
+                device.get_contents(page * kBlockSize, kBlockSize).get_bytes()) == checksum) {
           device.corrupt_bytes(page * kBlockSize, 512);
         }
       }
     }
+  }
+
+  void corrupt_last_commit_record() {
+    const proto::Root root = read_source_root();
+    ASSERT_TRUE(root.has_last_commit());
+    corrupt_pages(root.last_commit().last_page_checksum());
   }
 
   // A detachment writes a checkpoint.
@@ -114,25 +121,57 @@ TEST_F(LostMetadataSalvageTest, LostRecordRefusesTheVolumeAndItsCopyHasTheCheckp
   EXPECT_EQ(read_blocks("copy", {15, 49}), 1);
 }
 
-TEST_F(LostMetadataSalvageTest, OnlySnapshotsBeforeTheLostRecordCanBeAttached) {
+TEST_F(LostMetadataSalvageTest, SnapshotBeforeTheLostRecordCanBeAttached) {
   start_cluster({0, 64});
   create_snapshot("source@old");
   write_checkpoint();
   write_blocks("source", {11, 1}, 3);
-  create_snapshot("source@new");
+  apply_command(&Manager::destage_volume, "source");
   ASSERT_NO_FATAL_FAILURE(corrupt_last_commit_record());
   restart_owner();
   simulator.run_for(20s);
   ASSERT_OK(attach_snapshot("source@old"));
   EXPECT_EQ(read_blocks("source@old", {0, 64}), 1);
-  EXPECT_EQ(attach_snapshot("source@new").get_code(), ErrorCode::kRefused);
-  for (const char* name : {"source@old", "source@new"}) {
-    auto request = make_request<admin::v1::DetachSnapshotRequest>(name);
-    request.set_host("host1");
-    ASSERT_OK(get_status(run_command(&Manager::detach_snapshot, request)));
-  }
+  auto request = make_request<admin::v1::DetachSnapshotRequest>("source@old");
+  request.set_host("host1");
+  ASSERT_OK(get_status(run_command(&Manager::detach_snapshot, request)));
   delete_volume("source");
   expect_nothing_leaked();
+}
+
+TEST_F(LostMetadataSalvageTest, SnapshotOfALostCheckpointIsRefused) {
+  start_cluster({0, 64});
+  create_snapshot("source@old");
+  write_checkpoint();
+  corrupt_pages(read_source_root().checkpoint().last_page_checksum());
+  restart_owner();
+  simulator.run_for(20s);
+  EXPECT_EQ(attach_snapshot("source@old").get_code(), ErrorCode::kRefused);
+}
+
+TEST_F(LostMetadataSalvageTest, CopyHasTheRolledBackRootAndTheLog) {
+  start_cluster({0, 64});
+  apply_command(&Manager::destage_volume, "source");
+  std::map<SimulatedNode*, SimulatedDevice::Snapshot> old_drives;
+  for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+    old_drives.emplace(node, node->devices.front()->take_snapshot());
+  }
+  write_blocks("source", {11, 1}, 2);
+  apply_command(&Manager::destage_volume, "source");
+  write_blocks("source", {12, 1}, 3);
+  restart_cluster([&] {
+    for (const auto& [node, snapshot] : old_drives) {
+      node->devices.front()->restore_snapshot(snapshot);
+    }
+  });
+  simulator.run_for(20s);
+  ASSERT_EQ(apply_command(&Manager::show_volume, "source").state(), "refused");
+  const Result<admin::v1::Volume> copy = salvage_volume();
+  ASSERT_OK(copy.get_status());
+  EXPECT_TRUE(copy->has_outdated_blocks());
+  attach_volume("copy", "host1");
+  EXPECT_EQ(read_blocks("copy", {0, 12}), 1);
+  EXPECT_EQ(read_blocks("copy", {12, 1}), 3);
 }
 
 TEST_F(LostMetadataSalvageTest, CopyIncludesTheBlocksBeyondTheSizeInTheBackup) {
