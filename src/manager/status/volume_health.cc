@@ -194,11 +194,14 @@ VolumeHealth assess_volume(const MetadataCache& cache, const FleetSurvey& survey
   return VolumeAssessor(cache, survey, volume, visibility).assess_health();
 }
 
-Future<VolumeHealth> check_volume_health(ManagerContext& context, proto::VolumeRecord volume) {
+Future<VolumeHealth> check_volume_health(ManagerContext& context, proto::VolumeRecord volume,
+                                         bool probes_all_silent_hosts) {
   const FleetSurvey survey =
       co_await survey_shards(context, list_volume_shards(context.cache, volume), volume.id());
+  std::set<ShardId> other_shards =
+      probes_all_silent_hosts ? list_silent_shards(survey) : std::set<ShardId>();
   const Status visibility = co_await verify_visibility(
-      context, list_decisive_shards(context.cache, survey, volume), list_silent_shards(survey));
+      context, list_decisive_shards(context.cache, survey, volume), std::move(other_shards));
   VolumeHealth health = assess_volume(context.cache, survey, volume, visibility);
   health.has_partial_view |= !visibility.is_ok();
   co_return std::move(health);

@@ -30,7 +30,9 @@ std::set<ShardId> list_decisive_shards(const MetadataCache& cache, const FleetSu
 VolumeHealth assess_volume(const MetadataCache& cache, const FleetSurvey& survey,
                            const proto::VolumeRecord& volume, const Status& visibility);
 
-// Surveys the hosts that the volume names, and assesses it.
-Future<VolumeHealth> check_volume_health(ManagerContext& context, proto::VolumeRecord volume);
+// Surveys the hosts that the volume names, and assesses it. `probes_all_silent_hosts` also sets
+// has_partial_view for a host that decides no refusal, which takes a second if it is down.
+Future<VolumeHealth> check_volume_health(ManagerContext& context, proto::VolumeRecord volume,
+                                         bool probes_all_silent_hosts = false);
 
 }  // namespace twinblk

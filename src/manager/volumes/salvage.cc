@@ -131,7 +131,8 @@ Future<Status> destage_intact_log(Operation& operation, const proto::VolumeRecor
 
 Future<Result<SourceState>> prepare_source(Operation& operation,
                                            const proto::VolumeRecord& source) {
-  const VolumeHealth health = co_await check_volume_health(operation.context, source);
+  const VolumeHealth health =
+      co_await check_volume_health(operation.context, source, /*probes_all_silent_hosts=*/true);
   if (health.is_refused) {
     // A root lease waits until the refusal has lasted.
     operation.first_refusal_time =

@@ -409,7 +409,8 @@ Future<Result<admin::v1::Volume>> try_show_volume(Operation& operation,
   const Result<NamedVolume> volume = co_await read_named_record(operation, request.name());
   CO_RETURN_IF_ERROR(volume);
   operation.pending_step = "the volume's hosts have not answered";
-  const VolumeHealth health = co_await check_volume_health(operation.context, volume->get_record());
+  const VolumeHealth health = co_await check_volume_health(operation.context, volume->get_record(),
+                                                           /*probes_all_silent_hosts=*/true);
   admin::v1::Volume description = describe_volume(volume->name, volume->get_record(), health);
   describe_unreadable_ranges(volume->name.salvage(), description);
   description.set_has_partial_view(health.has_partial_view);
