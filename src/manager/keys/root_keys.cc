@@ -145,12 +145,12 @@ Future<Result<KeyAccess>> authorize_host(ManagerContext& context, std::string ho
 
 Future<Result<proto::Root>> read_volume_root(ManagerContext& context, std::uint64_t volume_id,
                                              std::uint64_t root_group_id) {
-  // B5: the record is read first, so a root below its anchor is rolled back.
-  const Result<proto::VolumeRecord> volume = co_await context.records.read_volume(volume_id);
-  if (volume.get_status().get_code() != ErrorCode::kNotFound) {
-    CO_RETURN_IF_ERROR(volume);
-  }
-  const RootVersion anchor = volume.is_ok() ? decode_root_anchor(*volume) : RootVersion();
+  // B5: the record is read first, so a root below its anchor is rolled back. A volume that is
+  // deleted, or that a restore does not list, has an empty record and so no anchor.
+  const auto volume =
+      co_await context.records.read_record<proto::VolumeRecord>(make_volume_key(volume_id));
+  CO_RETURN_IF_ERROR(volume);
+  const RootVersion anchor = decode_root_anchor(*volume);
   const auto root_register = stripe::create_root_register(
       context.loop, context.rpc_client, context.volume_roots->get_groups(), VolumeId{volume_id},
       stripe::GroupId{root_group_id});

@@ -51,6 +51,8 @@ TEST_F(ImageLineageTest, ImageOfADeletedVolumeAtTheChainLimitIsFlattenedForItsCl
 }
 
 TEST_F(ImageLineageTest, VolumeAtTheKeyLimitGivesNoImageAndNoCloneRecordButCanBeSalvaged) {
+  // Hosts in two racks remain after the loss of any two.
+  options.host_count = 6;
   start_cluster();
   constexpr std::uint64_t kMaxAncestorCount = 47;
   for (std::uint64_t generation = 1; generation <= kMaxAncestorCount; ++generation) {
