@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "backend/root/root_client.h"
+#include "backend/root/root_racks.h"
 #include "backend/volume/map_loader.h"
 #include "base/probe.h"
 #include "manager/images/clone_creation.h"
@@ -99,6 +100,16 @@ struct SourceState {
   bool needs_full_copy = false;
 };
 
+// B5: no lease holder acquires a root below its anchor, nor without the log one that may lack a
+// commit.
+bool is_root_outdated(ManagerContext& context, const proto::VolumeRecord& source,
+                      const proto::Root& root, bool is_refused) {
+  const proto::StripeGroup* group =
+      context.volume_roots->get_groups().find_group(stripe::GroupId{source.root_group_id()});
+  return !stripe::get_root_version(root).satisfies_anchor(decode_root_anchor(source)) ||
+         (is_refused && group != nullptr && stripe::may_lack_commits(*group));
+}
+
 Future<Status> destage_intact_log(Operation& operation, const proto::VolumeRecord& source,
                                   bool has_lost_blocks) {
   const auto cluster = co_await operation.context.records.read_record<proto::ClusterRecord>(
@@ -120,7 +131,8 @@ Future<Status> destage_intact_log(Operation& operation, const proto::VolumeRecor
 
 Future<Result<SourceState>> prepare_source(Operation& operation,
                                            const proto::VolumeRecord& source) {
-  const VolumeHealth health = co_await check_volume_health(operation.context, source);
+  const VolumeHealth health =
+      co_await check_volume_health(operation.context, source, /*probes_all_silent_hosts=*/true);
   if (health.is_refused) {
     // A root lease waits until the refusal has lasted.
     operation.first_refusal_time =
@@ -138,6 +150,10 @@ Future<Result<SourceState>> prepare_source(Operation& operation,
   }
   CO_RETURN_IF_ERROR(root);
   SourceState state{.root = *root};
+  if (is_root_outdated(operation.context, source, *root, health.is_refused)) {
+    state.needs_full_copy = true;
+    co_return std::move(state);
+  }
   // A holder that has the whole map in memory replaces the lost part at its next checkpoint.
   if (!health.holder_report.is_serving() || !health.holder_report.problem().empty()) {
     const Result<bool> is_map_lost = co_await check_map_is_lost(operation, source, *root);
@@ -162,12 +178,13 @@ WrappedKeys list_source_keys(const proto::VolumeRecord& source, const SourceStat
 Future<Result<NamedVolume>> create_target(Operation& operation,
                                           const admin::v1::SalvageVolumeRequest& request,
                                           const proto::VolumeRecord& source,
-                                          const SourceState& state) {
-  Result<std::uint64_t> size_bytes = source.size_bytes();
-  if (!state.needs_full_copy) {
-    size_bytes = co_await find_salvage_size(operation.context, source, *state.root);
-    CO_RETURN_IF_ERROR(size_bytes);
-  }
+                                          const SourceState& state, const SalvagedLog& log) {
+  Future<Result<std::uint64_t>> size_query =
+      state.needs_full_copy
+          ? find_full_copy_size(operation.context, source, state.root.has_value(), log)
+          : find_salvage_size(operation.context, source, *state.root);
+  const Result<std::uint64_t> size_bytes = co_await size_query;
+  CO_RETURN_IF_ERROR(size_bytes);
   NamedVolume target;
   target.name.mutable_salvage()->set_source_name(source.name());
   target.name.mutable_salvage()->set_source_volume_id(source.id());
@@ -292,9 +309,10 @@ Future<Status> complete_full_copy(Operation& operation, const proto::VolumeRecor
   }
   salvage.set_source_sequence(sequence);
   salvage.set_has_outdated_blocks(state.root || log.has_gap());
-  RemainingContents contents{.log = log,
-                             .keys = list_source_keys(source, state),
-                             .block_count = divide_rounding_up(source.size_bytes(), kBlockSize)};
+  RemainingContents contents{
+      .log = log,
+      .keys = list_source_keys(source, state),
+      .block_count = divide_rounding_up(target.get_record().size_bytes(), kBlockSize)};
   if (!contents.keys.empty() && operation.context.master_keys == nullptr) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "volume {} is encrypted, but manager {} has no master key", source.name(),
@@ -320,7 +338,7 @@ Future<Status> salvage_into_target(Operation& operation,
     CO_RETURN_IF_ERROR(status);
   }
   if (!target.is_ok()) {
-    target = co_await create_target(operation, request, source, *state);
+    target = co_await create_target(operation, request, source, *state, log);
     CO_RETURN_IF_ERROR(target);
   }
   if (target->name.salvage().is_full_copy() != state->needs_full_copy) {
@@ -333,6 +351,15 @@ Future<Status> salvage_into_target(Operation& operation,
 }
 
 }  // namespace
+
+Future<Result<bool>> check_volume_map_is_lost(Operation& operation, std::uint64_t volume_id) {
+  const Result<proto::VolumeRecord> record =
+      co_await operation.context.records.read_volume(volume_id);
+  CO_RETURN_IF_ERROR(record);
+  const Result<proto::Root> root = co_await read_source_root(operation, *record);
+  CO_RETURN_IF_ERROR(root);
+  co_return co_await check_map_is_lost(operation, *record, *root);
+}
 
 Future<Result<admin::v1::Volume>> try_salvage_volume(
     Operation& operation, const admin::v1::SalvageVolumeRequest& request) {
