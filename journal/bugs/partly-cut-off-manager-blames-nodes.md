@@ -9,6 +9,10 @@ An independent tester (a model; part: operations) found it. Script: `partly_cut_
 **Fix.** It asks about every silent shard, and pings it again itself, so that a node that was merely busy does not
 count. `top` does the same.
 
+**What failed.** The first version probed after the survey, which took `status` from 1.9 to 2.9 s after a rack's loss,
+against a limit of 2 s; it now probes during the survey. It also probed inside every attach and detach, which added a
+second and changed the outcome of four failover simulations. Only queries and a salvage probe now.
+
 **Test.** `ManagerVisibilityTest.ManagerThatIsCutOffFromOneHostDoesNotBlameIt`. The script showed the failure; the test
 uses a new field, so it could not run on the earlier code.
 

@@ -22,6 +22,7 @@ namespace twinblk {
 namespace {
 
 constexpr int kMaxGuestWarningCount = 100;
+constexpr Duration kProbeDelay = std::chrono::milliseconds(400);
 constexpr Duration kStoreTimeout = std::chrono::seconds(3);
 constexpr std::size_t kMaxListedProblemCount = 100;
 
@@ -254,15 +255,21 @@ Future<Result<admin::v1::ClusterStatus>> collect_cluster_status(AdminServices& s
                            : Future<std::vector<std::string>>::make_ready();
   Future<MasterKeyReport> key_check = check_master_keys(context);
   Future<RedundancyReport> backend_check = services.placement.check_redundancy();
-  const FleetSurvey survey = co_await survey_shards(context, list_fleet_shards(cache), 0);
+  std::set<ShardId> unanswered_shards;
+  Future<FleetSurvey> survey_call =
+      survey_shards(context, list_fleet_shards(cache), 0, &unanswered_shards);
+  // The other managers' probes take a timeout too, so they overlap the survey's.
+  Future<> probe_delay = context.loop.sleep_for(kProbeDelay);
+  co_await wait_for_any(survey_call, probe_delay);
+  Future<Status> reachability_check = verify_visibility(context, {}, unanswered_shards);
+  const FleetSurvey survey = co_await survey_call;
   Future<std::vector<std::string>> link_check =
       diagnose_storage_links(context, survey, services.placement.get_table());
-  Future<Status> reachability_check = verify_visibility(context, {}, list_silent_shards(survey));
   const RedundancyReport backend = co_await backend_check;
   const std::vector<std::string> link_faults = co_await link_check;
   Status visibility =
       co_await verify_visibility(context, list_critical_shards(cache, survey, backend));
-  if (visibility.is_ok()) {
+  if (visibility.is_ok() && !unanswered_shards.empty()) {
     visibility = co_await reachability_check;
   }
   const std::vector<Status> member_errors = co_await member_check;

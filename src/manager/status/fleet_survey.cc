@@ -16,6 +16,7 @@ constexpr std::uint64_t kMaxConcurrentCallCount = 256;
 constexpr int kMaxRoundCount = 3;
 
 struct SurveyRound {
+  std::set<ShardId>& unanswered_shards;
   Semaphore call_limit{kMaxConcurrentCallCount};
   // Some answer took half of the timeout, so the manager itself may have caused the timeouts.
   bool has_late_answer = false;
@@ -43,8 +44,12 @@ Future<Result<proto::HostReport>> query_in_round(ManagerContext& context, Survey
                                                  ShardId shard, std::uint64_t volume_id) {
   const Semaphore::Permit permit = co_await round.call_limit.acquire();
   const TimePoint start_time = context.loop.get_time();
-  Future<Result<proto::HostReport>> query = query_shard(context, std::move(shard), volume_id);
+  Future<Result<proto::HostReport>> query = query_shard(context, shard, volume_id);
+  round.unanswered_shards.insert(shard);
   Result<proto::HostReport> report = co_await query;
+  if (report.is_ok()) {
+    round.unanswered_shards.erase(shard);
+  }
   round.has_late_answer |=
       report.is_ok() && context.loop.get_time() - start_time >= kShardTimeout / 2;
   co_return std::move(report);
@@ -64,10 +69,11 @@ std::set<ShardId> list_volume_shards(const MetadataCache& cache,
 }
 
 Future<FleetSurvey> survey_shards(ManagerContext& context, std::set<ShardId> shards,
-                                  std::uint64_t volume_id) {
+                                  std::uint64_t volume_id, std::set<ShardId>* unanswered_shards) {
   FleetSurvey survey;
+  std::set<ShardId> unused_shards;
   for (int round_count = 0; round_count < kMaxRoundCount && !shards.empty(); ++round_count) {
-    SurveyRound round;
+    SurveyRound round{unanswered_shards != nullptr ? *unanswered_shards : unused_shards};
     std::vector<Future<Result<proto::HostReport>>> queries;
     queries.reserve(shards.size());
     for (const ShardId& shard : shards) {

@@ -25,9 +25,11 @@ using FleetSurvey = std::map<ShardId, Result<proto::HostReport>>;
 std::set<ShardId> list_volume_shards(const MetadataCache& cache, const proto::VolumeRecord& volume);
 
 // Asks hosts for their report of `volume_id` (zero selects all) and pings other nodes, in parallel.
-// The result has an entry for each of `shards`.
+// The result has an entry for each of `shards`. Meanwhile `unanswered_shards`, unless it is null,
+// has those that were asked and have not answered.
 Future<FleetSurvey> survey_shards(ManagerContext& context, std::set<ShardId> shards,
-                                  std::uint64_t volume_id);
+                                  std::uint64_t volume_id,
+                                  std::set<ShardId>* unanswered_shards = nullptr);
 
 // Lets the pages of one listing share the hosts' reports. A page of 1,000 volumes names most hosts
 // of a fleet, so a survey for each page would be quadratic.

@@ -12,6 +12,8 @@ namespace twinblk {
 namespace {
 
 constexpr Duration kPingTimeout = std::chrono::seconds(1);
+// For shards whose silence makes nothing critical, so that the check adds no time to a survey.
+constexpr Duration kBriefPingTimeout = std::chrono::milliseconds(500);
 constexpr Duration kProbeTimeout = std::chrono::milliseconds(1500);
 constexpr std::size_t kMaxProbedShardCount = 256;
 constexpr std::size_t kSampleSizePerRole = 32;
@@ -49,10 +51,11 @@ Endpoint find_endpoint(const MetadataCache& cache, const ShardId& shard) {
           is_registered ? node->shards(static_cast<int>(shard.shard_index)).address() : ""};
 }
 
-Future<PingResults> ping_shards(ManagerContext& context, std::set<ShardId> shards) {
+Future<PingResults> ping_shards(ManagerContext& context, std::set<ShardId> shards,
+                                Duration timeout = kPingTimeout) {
   std::map<ShardId, Future<Result<proto::EmptyResponse>>> pings;
   for (const ShardId& shard : shards) {
-    pings[shard] = context.ping_shard(find_endpoint(context.cache, shard), kPingTimeout);
+    pings[shard] = context.ping_shard(find_endpoint(context.cache, shard), timeout);
   }
   PingResults results;
   for (auto& entry : pings) {
@@ -74,7 +77,8 @@ Future<Result<Message<proto::ProbeShardsResponse>>> probe_shards(
   for (const proto::ProbeShardsRequest::Shard& shard : request.body.shards()) {
     shards.insert({shard.node_name(), shard.shard_index()});
   }
-  const PingResults results = co_await ping_shards(*context, std::move(shards));
+  const Duration timeout = request.body.is_brief() ? kBriefPingTimeout : kPingTimeout;
+  const PingResults results = co_await ping_shards(*context, std::move(shards), timeout);
   Message<proto::ProbeShardsResponse> response;
   for (const proto::ProbeShardsRequest::Shard& shard : request.body.shards()) {
     if (results.at({shard.node_name(), shard.shard_index()}).is_ok()) {
@@ -146,6 +150,7 @@ Future<Status> verify_visibility(ManagerContext& context, std::set<ShardId> sile
   const std::set<ShardId> probed_shards =
       select_sample(is_critical ? silent_shards : other_shards, kMaxProbedShardCount);
   proto::ProbeShardsRequest request;
+  request.set_is_brief(!is_critical);
   for (const ShardId& shard : probed_shards) {
     proto::ProbeShardsRequest::Shard& entry = *request.add_shards();
     entry.set_node_name(shard.node_name);
@@ -167,7 +172,7 @@ Future<Status> verify_visibility(ManagerContext& context, std::set<ShardId> sile
   Future<PingResults> storage_pings = ping_sample(proto::NODE_ROLE_STORAGE);
   // A shard that was only too busy for the survey, or has just started, answers every manager.
   Future<PingResults> own_call =
-      ping_shards(context, is_critical ? std::set<ShardId>() : probed_shards);
+      ping_shards(context, is_critical ? std::set<ShardId>() : probed_shards, kBriefPingTimeout);
   const PingResults own_pings = co_await own_call;
 
   bool lacks_other_managers = !probes.empty();
