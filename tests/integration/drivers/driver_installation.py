@@ -63,6 +63,9 @@ def install_package() -> Iterator[Path]:
         patch.setenv("PYTHONPATH", str(root / MODULE_DIRECTORY))
         patch.setenv("PATH", f"{root}/usr/bin:{BINARY.parent}", prepend=":")
         patch.setattr(sys, "path", [str(root / MODULE_DIRECTORY), *sys.path])
+        # An earlier test of this process has imported them from a directory that is deleted.
+        for name in [name for name in sys.modules if name.split(".")[0] == "twinblk"]:
+            del sys.modules[name]
         yield root
 
 
