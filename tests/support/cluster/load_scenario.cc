@@ -205,6 +205,22 @@ void LoadScenario::create_image(const std::string& name, const LoadedVolume& sou
   run_command(&Manager::create_image, request);
 }
 
+LoadedVolume& LoadScenario::add_snapshot_export(const std::string& host,
+                                                const LoadedVolume& source) {
+  LoadedVolume& snapshot = volumes_.emplace_back(LoadedVolume{
+      .name = source.name + "@export", .size_bytes = source.size_bytes, .fill_bytes = 0});
+  admin::v1::CreateSnapshotsRequest creation;
+  creation.add_names(snapshot.name);
+  const auto response = simulator_.run_until_ready(cluster_.call_manager_with_retries(
+      &Manager::create_snapshots, creation, Scenario::kProgressTimeout));
+  CHECK(response.is_ok(), "snapshot={}: {}", snapshot.name, response.get_status());
+  admin::v1::AttachSnapshotRequest request;
+  request.set_name(snapshot.name);
+  request.set_host(host);
+  run_command(&Manager::attach_snapshot, request);
+  return snapshot;
+}
+
 void LoadScenario::destage_volume(const LoadedVolume& volume) {
   admin::v1::DestageVolumeRequest request;
   request.set_name(volume.name);

@@ -70,6 +70,8 @@ class LoadScenario {
                            std::uint64_t paid_iops, std::optional<std::uint64_t> fill_bytes = {},
                            const std::string& image = "");
   void create_image(const std::string& name, const LoadedVolume& source);
+  // Exports a new snapshot of `source`, with an idle guest that may only read.
+  LoadedVolume& add_snapshot_export(const std::string& host, const LoadedVolume& source);
   void destage_volume(const LoadedVolume& volume);
   void prepare_migration(const LoadedVolume& volume, const std::string& host);
   void commit_migration(const LoadedVolume& volume);

@@ -1,6 +1,7 @@
 // A member that the managers reach, but some of its peers do not.
 
 #include "server_fixture.h"
+#include "support/checkers/targets/target_check.h"
 
 namespace twinblk::stripe::testing {
 namespace {
@@ -37,6 +38,26 @@ TEST_F(UnlistedMemberTest, LeavingDriveKeepsItsUnitsUntilItsReplacementHasListed
   ASSERT_TRUE(poll_until([&] { return count_groups(0) == 0; }, 60s));
   cluster_->stop_server(get_server(0));
   EXPECT_EQ(read_on_new_host({0, 64}), Stamps(64, 1));
+}
+
+TEST_F(UnlistedMemberTest, ReadWaitsForTheOnlyHolderWhileItIsDown) {
+  start_three_servers();
+  Drives old_drives = copy_drives();
+  old_drives.erase(0);
+  old_drives.erase(2);
+  cluster_->stop_server(get_server(2));
+  write_blocks({0, 64}, 1);
+  cluster_->stop_server(get_server(0));
+  exchange_drives(std::move(old_drives));
+  cluster_->start_server(get_server(2));
+  cluster_->add_server(/*rack_index=*/0);
+  get_simulator().run_for(30s);
+
+  const bool has_failed = get_read_code({0, 64}) != ErrorCode::kTimeout;
+  expect_at_most("failed_read_count", has_failed ? 1 : 0, 0,
+                 ExpectedFailure{.regression_limit = 1});
+  cluster_->start_server(get_server(0));
+  expect_recovery(Stamps(64, 1));
 }
 
 // B2.
