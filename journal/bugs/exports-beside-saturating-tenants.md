@@ -33,3 +33,11 @@ seconds. The first run is `bench/backups.py --size-mib 2048`; the others used it
 
 Four successive exports after an import took 5.4, 2.7, 2.3 and 2.6 s. The first needed about 4 s to reach the others' rate of nearly 1 GB/s.
 A price that remained from the import is the unverified guess.
+
+## Tests
+
+The scripts are `backup_starves_on_saturated_drives` and `snapshot_export_takes_tenants_paid_rates`. No fix was tried yet.
+
+`ExportOverloadTest.ExportProgressesOnOversubscribedDrives` is an expected failure, at 4 to 5 paid I/Os a second. The loss of the
+tenants' rates has no expected failure: four variants of `TenantsKeepTheirPaidRatesOnASaturatedHost` (4 or 64 KiB, a depth of 256 or
+2,048, with and without small volumes) left windows of 1.18 to 1.29, so that test asserts the target.

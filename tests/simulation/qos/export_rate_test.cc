@@ -37,8 +37,7 @@ ExportOutcome measure_export(Bottleneck bottleneck, double reservation_fraction,
 TEST(ExportOverloadTest, TenantsKeepTheirPaidRatesOnASaturatedHost) {
   const ExportOutcome outcome =
       measure_export(Bottleneck::kHostCpu, 0.7, {.write_fraction = 0, .queue_depth = 2048});
-  expect_at_least("worst_tenant_window", outcome.worst_tenant_window, 0.9,
-                  ExpectedFailure{.regression_limit = 0.1});
+  expect_at_least("worst_tenant_window", outcome.worst_tenant_window, 0.9);
   EXPECT_GT(outcome.export_iops, 0);
 }
 
