@@ -15,7 +15,7 @@ leaves room for catch-up and groups.
 
 **What remains.** An id that never had a root, such as an image's, divides two ranges for good. That costs 49 bytes on each drive.
 
-**Tests.** `VolumeChurnTest`. `RecordsFollow*`, `TooManyVolumes*` and `DeletionFreesSpace*` failed without the fix.
+**Tests.** `VolumeChurnTest`. All but `DrivesFromBeforeADeletionLearnIt` failed without the fix.
 
 **Cost.** New records `deleted/LAST` and a new method. An earlier release ignores the ranges, so after a downgrade a drive keeps any units of deleted volumes that it still has. Every drive
 writes a record after each deletion. Any storage node can make the others take a volume for deleted; before, any member of any root group could make them delete its units.

@@ -318,12 +318,6 @@ Future<Result<admin::v1::Volume>> try_detach_volume(Operation& operation,
   if (!*needs_change) {
     const VolumeHealth health = co_await check_lasting_refusal(operation, record);
     if (health.is_refused && !has_ended_process(operation.context.cache, record)) {
-      // A holder records the refusal of its root before it seals the fragment.
-      const TimePoint now = operation.context.loop.get_time();
-      operation.first_refusal_time = operation.first_refusal_time.value_or(now);
-      if (health.has_holder_report && now - *operation.first_refusal_time < kRefusalDelay) {
-        co_return Status(ErrorCode::kTimeout, operation.pending_step);
-      }
       // The hosts may be running and cut off from the managers only.
       co_return make_error(ErrorCode::kRefused,
                            "volume {} is recorded as detached, but its previous host may still "
