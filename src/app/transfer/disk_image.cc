@@ -10,6 +10,7 @@
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
+#include "app/transfer/qcow2_check.h"
 #include "io/file_descriptor.h"
 
 namespace twinblk {
@@ -67,16 +68,23 @@ std::vector<char*> make_argument_pointers(std::vector<std::string>& arguments) {
   return pointers;
 }
 
+std::string make_descriptor_path(int descriptor) {
+  return fmt::format("/proc/{}/fd/{}", getpid(), descriptor);
+}
+
 // A qemu-nbd process interprets the file.
 class Qcow2Image final : public DiskImage {
  public:
-  explicit Qcow2Image(const std::string& path) : path_(std::filesystem::absolute(path)) {}
+  // `path` names it in errors.
+  explicit Qcow2Image(std::string path) : path_(std::move(path)) {}
 
-  Status start_server(bool is_writable) {
-    const char* protocol = std::filesystem::is_block_file(path_) ? "host_device" : "file";
+  // The process opens the file of `descriptor`, whose own path need not be valid in JSON.
+  Status start_server(int descriptor, bool is_writable) {
+    const std::string file_path = make_descriptor_path(descriptor);
+    const char* protocol = std::filesystem::is_block_file(file_path) ? "host_device" : "file";
     const nlohmann::json options{{"driver", "qcow2"},
                                  {"backing", nullptr},
-                                 {"file", {{"driver", protocol}, {"filename", path_}}}};
+                                 {"file", {{"driver", protocol}, {"filename", file_path}}}};
     std::vector<std::string> arguments{"qemu-nbd", "--format=qcow2",
                                        is_writable ? "--cache=writeback" : "--read-only",
                                        "json:" + options.dump()};
@@ -140,6 +148,29 @@ bool is_qcow2(const std::string& path, std::string_view format) {
   return format.empty() ? path.ends_with(".qcow2") : format == "qcow2";
 }
 
+// Returns null unless the file's bytes are an encoding of a disk other than qcow2.
+const char* find_container_format(std::string_view header) {
+  using namespace std::string_view_literals;
+  constexpr std::array<std::pair<std::string_view, const char*>, 10> kSignatures{{
+      {"KDMV", "VMDK"},
+      {"# Disk DescriptorFile", "VMDK"},
+      {"vhdxfile", "VHDX"},
+      {"conectix", "VHD"},
+      {"<<< Oracle VM VirtualBox", "VDI"},
+      {"<<< QEMU VM Virtual Disk", "VDI"},
+      {"\x1f\x8b\x08", "gzip"},
+      {"\3757zXZ\0"sv, "xz"},
+      {"\x28\xb5\x2f\xfd", "zstd"},
+      {"BZh91AY&SY", "bzip2"},
+  }};
+  for (const auto& [signature, name] : kSignatures) {
+    if (header.starts_with(signature)) {
+      return name;
+    }
+  }
+  return nullptr;
+}
+
 // QEMU would open the file that such an image names, with this command's permissions.
 Status check_header(RawImage& file, const std::string& path, std::string_view format) {
   constexpr std::size_t kVersionByte = 7;
@@ -152,6 +183,12 @@ Status check_header(RawImage& file, const std::string& path, std::string_view fo
   if (header.starts_with("QFI\xfb") != is_qcow2(path, format) && format != "raw") {
     return make_error(ErrorCode::kInvalidArgument, "{} {} a qcow2 header; pass its --format", path,
                       is_qcow2(path, format) ? "lacks" : "has");
+  }
+  if (const char* name = find_container_format(header); name != nullptr && format.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} has a {} header; convert it to raw or qcow2, or pass --format raw to "
+                      "import its bytes as they are",
+                      path, name);
   }
   if (is_qcow2(path, format) && (header.substr(kBackingFileField, 8) != std::string(8, '\0') ||
                                  (header[kVersionByte] != 2 &&
@@ -200,13 +237,15 @@ Result<std::unique_ptr<DiskImage>> open_disk_image(const std::string& path,
   if (size_bytes < 0) {
     return make_file_error("open", path);
   }
+  const int descriptor_number = descriptor.get();
   auto file = std::make_unique<RawImage>(path, std::move(descriptor), size_bytes);
   RETURN_IF_ERROR(check_header(*file, path, format));
   if (!is_qcow2(path, format)) {
     return file;
   }
+  RETURN_IF_ERROR(check_qcow2_extents(*file, path));
   auto image = std::make_unique<Qcow2Image>(path);
-  RETURN_IF_ERROR(image->start_server(/*is_writable=*/false));
+  RETURN_IF_ERROR(image->start_server(descriptor_number, /*is_writable=*/false));
   return image;
 }
 
@@ -214,10 +253,9 @@ Status write_image_file(int descriptor, const std::string& path, std::string_vie
                         std::uint64_t size_bytes,
                         const std::function<Status(DiskImage&)>& write_contents) {
   if (is_qcow2(path, format)) {
-    const std::string descriptor_path = fmt::format("/proc/{}/fd/{}", getpid(), descriptor);
-    RETURN_IF_ERROR(format_qcow2_file(descriptor_path, size_bytes));
-    Qcow2Image image(descriptor_path);
-    RETURN_IF_ERROR(image.start_server(/*is_writable=*/true));
+    RETURN_IF_ERROR(format_qcow2_file(make_descriptor_path(descriptor), size_bytes));
+    Qcow2Image image(path);
+    RETURN_IF_ERROR(image.start_server(descriptor, /*is_writable=*/true));
     RETURN_IF_ERROR(write_contents(image));
     return image.flush_and_disconnect();
   }

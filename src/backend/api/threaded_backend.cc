@@ -83,13 +83,19 @@ class ThreadedCommittingVolume final : public ThreadedVolume<CommittingVolume> {
  public:
   using ThreadedVolume::ThreadedVolume;
 
-  Future<Result<RootState>> acquire_root(RootVersion anchor, Sequence trim_sequence) override {
-    return get_channel().call<Result<RootState>>(
-        [=, slot = get_slot()] { return (*slot)->acquire_root(anchor, trim_sequence); });
+  Future<Result<RootState>> acquire_root(RootVersion anchor, Sequence trim_sequence,
+                                         bool has_latest_anchor) override {
+    return get_channel().call<Result<RootState>>([=, slot = get_slot()] {
+      return (*slot)->acquire_root(anchor, trim_sequence, has_latest_anchor);
+    });
   }
 
   void begin_commit(Sequence sequence) override {
     get_channel().post([sequence, slot = get_slot()] { (*slot)->begin_commit(sequence); });
+  }
+
+  Future<Status> discard_writes() override {
+    return get_channel().call<Status>([slot = get_slot()] { return (*slot)->discard_writes(); });
   }
 
   Future<Result<RootState>> commit_writes(Sequence acknowledged_sequence,

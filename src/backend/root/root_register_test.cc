@@ -125,6 +125,20 @@ TEST_F(RootRegisterTest, RootBelowAnchorIsRefusedUntilCurrentDriveReturns) {
   EXPECT_EQ(run(successor->acquire_root(Epoch{2}, {{Epoch{1}, 2}}))->destaged_sequence(), 10U);
 }
 
+TEST_F(RootRegisterTest, ReturningMemberRestoresTheRootOnRolledBackMembers) {
+  ASSERT_EQ(commit_sequence(10), ErrorCode::kOk);
+  stop_server(2);
+  restart_server(0, empty_records_);
+  restart_server(1, empty_records_);
+  simulator.run_for(seconds(3));
+  start_server(2);
+  simulator.run_for(seconds(3));
+  ASSERT_TRUE(is_healthy());
+  EXPECT_EQ(run(writer_->read_root())->destaged_sequence(), 10U);
+  stop_server(2);
+  EXPECT_EQ(acquire_root(2, {{Epoch{1}, 2}}).get_status().get_message(), "ok");
+}
+
 TEST_F(RootRegisterTest, CommitWaitsAfterJointRollbackUntilCurrentDriveReturns) {
   ASSERT_EQ(commit_sequence(10), ErrorCode::kOk);
   const Records current_records = get_records(2);
@@ -155,10 +169,13 @@ TEST_F(RootRegisterTest, RestartedReplicaWaitsForNewGroupVersion) {
   table.is_manager_running = false;
   ASSERT_EQ(commit_sequence(10), ErrorCode::kOk);
   restart_server(0, empty_records_);
-  Future<Result<proto::Root>> commit = start_commit(11);
+  ASSERT_EQ(commit_sequence(11), ErrorCode::kOk);
+  EXPECT_EQ(get_root_version(get_slot(0)), kCreatedRootVersion);
+  EXPECT_THAT(host_.groups.slow_drive_ids, ::testing::ElementsAre(DriveId{1}));
+  restart_server(1, get_records(1));
+  Future<Result<proto::Root>> commit = start_commit(12);
   simulator.run_for(seconds(5));
   EXPECT_FALSE(commit.is_ready());
-  EXPECT_THAT(host_.groups.slow_drive_ids, ::testing::ElementsAre(DriveId{1}));
   table.is_manager_running = true;
   EXPECT_TRUE(run(std::move(commit)).is_ok());
 }

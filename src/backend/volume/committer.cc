@@ -71,12 +71,14 @@ Future<Result<StoredStripe>> write_in_own_stripes(VolumeContext& context,
 Future<Status> publish_record(VolumeContext& context, const proto::Root& root,
                               const LoadedCommitRecord& loaded, const Overlay& changes,
                               CatalogPointer catalog) {
+  context.applied_version = get_root_version(context.root);
   const Status status = co_await context.publish_root(root);
   CO_RETURN_IF_ERROR(status);
   if (catalog) {
     context.set_catalog(std::move(catalog));
   }
   co_await apply_overlay(context.loop, changes, context.committed);
+  context.applied_version.reset();
   context.add_record(loaded);
   context.update_memory_usage();
   co_return Status{};
@@ -119,6 +121,10 @@ Future<Result<CommitState>> commit_guest_blocks(VolumeContext& context, StripeBa
     }
     LoadedCommitRecord loaded = create_record(context, batch.get_written_stripes(), contents);
     add_changes(loaded.record, context, root, changes);
+    if (std::ranges::count(contents.zero_entries, Location::kLost, &MapEntry::location) > 0) {
+      root.set_has_lost_blocks(true);
+      set_required_features(root);
+    }
     Future<Result<StoredStripe>> write = batch.has_open_stripe()
                                              ? write_in_open_stripe(batch, contents, loaded.record)
                                              : write_in_own_stripes(context, loaded);

@@ -98,6 +98,9 @@ class CopyService {
   // True if `host` has recently announced a planned stop in a renewal for this volume.
   bool is_restart_expected(VolumeId volume_id, const std::string& host) const;
 
+  // I9. States the last commit of a fragment that this host has written without having a copy.
+  void record_committed_end(const RecordKey& end) { volumes_[end.volume_id].committed_end = end; }
+
   // When a holder of a lease that is not fenced here last renewed it or inspected the copy.
   TimePoint get_last_contact_time(VolumeId volume_id) const;
   Status get_device_status() const;
@@ -116,6 +119,7 @@ class CopyService {
     TimePoint last_contact_time;
     std::string stopping_host;
     TimePoint restart_deadline;
+    std::optional<RecordKey> committed_end;
   };
 
   bool has_stalled_reads() const;
@@ -127,6 +131,7 @@ class CopyService {
   Future<Status> verify_rewrite(RecordKey key, BlockRange range);
   Future<> track_rewrite(RecordKey key, Future<Status> verification, Promise<Status> result);
   bool is_full() const;
+  bool is_growth_stalled() const;
   void describe_contents(VolumeId volume_id, proto::CopyReport& report) const;
 
   EventLoop& loop_;
@@ -141,6 +146,8 @@ class CopyService {
   TimePoint last_rewrite_failure_time_ = TimePoint::min();
   SchedulingDelayMeter scheduling_delay_{loop_};
   bool is_stopping_ = false;
+  Future<> growth_;  // Pending while an append has waited for space, even a cancelled one.
+  TimePoint growth_start_time_;
   BudgetAllocator budgets_;
   WindowAllocator windows_;
   // Bounds the background reads and repair writes that a guest's request can find ahead of it on

@@ -5,11 +5,13 @@
 #include <string>
 #include <vector>
 
+#include "io/tls/peer_revocations.h"
 #include "manager/control/capability_issuer.h"
 #include "manager/control/lease_updater.h"
 #include "manager/conversion/converter.h"
 #include "manager/keys/root_keys.h"
 #include "manager/nodes/stop_registration.h"
+#include "manager/restore/metadata_completeness.h"
 #include "manager/snapshots/snapshot_exports.h"
 #include "metadata/lease/lease_transitions.h"
 #include "metadata/revocations.h"
@@ -33,11 +35,22 @@ Status validate_caller(const PeerIdentity& peer, const std::string& claimed_name
 template <typename Request, typename Response>
 using Method = Future<Result<Response>> (ControlService::*)(const PeerIdentity&, Request);
 
+// These only read the cache, or work without etcd. A revocation closes their connection before the
+// cache reflects any later change.
+template <typename Request>
+constexpr bool kIsServedFromCache = std::is_same_v<Request, proto::SyncHostRequest> ||
+                                    std::is_same_v<Request, proto::GetNodeRequest> ||
+                                    std::is_same_v<Request, proto::FindDeletedVolumesRequest> ||
+                                    std::is_same_v<Request, proto::GetFreezeRecordRequest> ||
+                                    std::is_same_v<Request, proto::GetConversionProgressRequest> ||
+                                    std::is_same_v<Request, proto::ListAccessVersionsRequest>;
+
 // The payloads are positions in the history of the metadata (I21).
 template <typename Request, typename Response>
-Future<Result<Message<Response>>> call_method(ControlService* service, GuardedStore* store,
+Future<Result<Message<Response>>> call_method(ControlService* service, ManagerContext* context,
                                               Method<Request, Response> method,
                                               const PeerIdentity& peer, Message<Request> request) {
+  GuardedStore* store = &context->store;
   proto::MetadataPosition position;
   if (!decode_payload(request.payload, position)) {
     co_return make_error(ErrorCode::kInvalidArgument, "the payload is not a metadata position");
@@ -46,6 +59,12 @@ Future<Result<Message<Response>>> call_method(ControlService* service, GuardedSt
   if (!status.is_ok()) {
     co_return make_error(ErrorCode::kUnavailable, "{}", status);
   }
+  // After a start or an outage of etcd, the handshake has checked an outdated list.
+  if (!kIsServedFromCache<Request> && !context->cache.check_freshness().is_ok()) {
+    status = co_await context->cache.synchronize();
+    CO_RETURN_IF_ERROR(status);
+  }
+  CO_RETURN_IF_ERROR(check_revocation(peer));
   const std::uint64_t restore_id = store->get_position().restore_id();
   Result<Response> body = co_await (service->*method)(peer, std::move(request.body));
   CO_RETURN_IF_ERROR(body);
@@ -96,6 +115,10 @@ proto::SyncHostResponse make_sync_response(MetadataCache& cache, const proto::No
     response.add_partners(partner);
     node_names.insert(partner);
   }
+  for (const std::string& partner : cache.select_rack_partners(host)) {
+    response.add_rack_partners(partner);
+    node_names.insert(partner);
+  }
   for (const auto& entry : request.known_node_revisions()) {
     node_names.insert(entry.first);
   }
@@ -130,8 +153,7 @@ void ControlService::register_methods(RpcServer& server) {
   const auto add_method = [&]<typename Request, typename Response>(
                               std::vector<std::string> roles, Method<Request, Response> method) {
     server.register_method<Request, Response>(
-        std::move(roles),
-        std::bind_front(call_method<Request, Response>, this, &context_.store, method));
+        std::move(roles), std::bind_front(call_method<Request, Response>, this, &context_, method));
   };
   add_method({"host", "storage"}, &ControlService::register_shard);
   add_method({"host", "storage"}, &ControlService::get_node);
@@ -257,13 +279,19 @@ Future<Result<proto::ListSnapshotExportsResponse>> ControlService::list_snapshot
   const auto exports = list_active_exports(context_, request.name());
   proto::ListSnapshotExportsResponse response;
   response.mutable_exports()->Add(exports.begin(), exports.end());
+  for (std::string& name : list_unreadable_exports(context_, request.name())) {
+    response.add_unreadable_names(std::move(name));
+  }
   co_return std::move(response);
 }
 
 Future<Result<proto::AccessVersionList>> ControlService::list_access_versions(
     const PeerIdentity& /*peer*/, proto::ListAccessVersionsRequest request) {
   CO_RETURN_IF_ERROR(context_.cache.check_freshness());
-  co_return access_versions_.list_changes(context_.store.get_replica(), request.known_revision());
+  proto::AccessVersionList list =
+      access_versions_.list_changes(context_.store.get_replica(), request.known_revision());
+  list.set_reports_removals(require_complete_metadata(context_).is_ok());
+  co_return list;
 }
 
 Future<Result<proto::GetVolumeKeysResponse>> ControlService::get_volume_keys(

@@ -5,14 +5,17 @@
 
 #include "base/probe.h"
 #include "manager/command_binding.h"
+#include "manager/images/clone_creation.h"
 #include "manager/images/image_catalog.h"
 #include "manager/images/snapshot_access.h"
 #include "manager/images/snapshot_references.h"
+#include "manager/restore/metadata_completeness.h"
 #include "manager/store/image_table.h"
 #include "manager/volumes/attachment.h"
 #include "manager/volumes/root_changes.h"
 #include "manager/volumes/volume_catalog.h"
 #include "manager/volumes/volume_roots.h"
+#include "metadata/transfer.h"
 
 namespace twinblk {
 namespace {
@@ -41,6 +44,7 @@ Future<Status> assign_new_id(Operation& operation, const proto::VolumeRecord& so
   }
   record.set_source_name(source.name());
   record.set_source_volume_id(source.id());
+  record.set_is_snapshot(true);
   VolumeIdAllocator::TransactionFactory make_transaction = [&](std::uint64_t id) {
     record.mutable_image()->set_id(id);
     Transaction transaction = *conditions;
@@ -133,10 +137,7 @@ Future<Status> complete_image(Operation& operation, proto::ImageRecord& record) 
 
 Status check_source(const NamedVolume& volume) {
   const proto::VolumeRecord& record = volume.get_record();
-  if (is_salvage_in_progress(volume.name, record)) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "volume {} is an incomplete copy; finish its salvage first", record.name());
-  }
+  RETURN_IF_ERROR(require_finished_salvage(volume.name, record));
   if (!record.refusal().empty()) {
     return Status(ErrorCode::kRefused, record.refusal());
   }
@@ -175,6 +176,7 @@ Status check_existing_image(const Operation& operation, const proto::ImageRecord
 
 Future<Result<admin::v1::Image>> try_create_image(Operation& operation,
                                                   const admin::v1::CreateImageRequest& request) {
+  CO_RETURN_IF_ERROR(refuse_staging_name(request.volume_name()));
   Result<proto::ImageRecord> record = co_await read_image(operation.context, request.name());
   CO_RETURN_IF_ERROR(record);
   const std::uint64_t request_id =
@@ -206,6 +208,16 @@ Future<Result<admin::v1::Image>> try_create_image(Operation& operation,
   }
 
   Status status = co_await complete_root_creation(operation, volume->view);
+  CO_RETURN_IF_ERROR(status);
+  // A refusal has marked it incomplete, and a lift may show that it is the only copy of its data.
+  if (record->image().size_bytes() != 0 && !require_complete_metadata(operation.context).is_ok()) {
+    co_return make_error(ErrorCode::kAlreadyExists,
+                         "image {0} may be intact, and a later `twinblk metadata restore` may "
+                         "verify it; choose another name or run `twinblk image delete {0}`",
+                         request.name());
+  }
+  // Only a clone can read an image.
+  status = co_await require_key_capacity(operation.context, volume->get_record());
   CO_RETURN_IF_ERROR(status);
   // Another command's snapshot may be older than this command.
   if (record->request_id() != request_id || record->source_volume_id() != source.id()) {

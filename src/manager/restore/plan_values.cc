@@ -18,14 +18,19 @@ std::multimap<std::uint64_t, std::string> list_object_keys(const PlanValues& val
   return keys;
 }
 
+void erase_name(PlanValues& values, const proto::VolumeRecord& volume) {
+  const std::string key = make_name_key(volume.name());
+  const auto name = find_record<proto::NameRecord>(values, key);
+  if (name ? name->volume_id() == volume.id() : !is_hidden(volume)) {
+    values.erase(key);
+  }
+}
+
 void erase_object(PlanValues& values, const std::string& key) {
   if (key.starts_with(kImageKeyPrefix)) {
     values.erase(key);
   } else if (const auto volume = find_record<proto::VolumeRecord>(values, key)) {
-    // A hidden volume's name may be another's.
-    if (volume->deletion_phase() == proto::VolumeRecord::NOT_DELETED) {
-      values.erase(make_name_key(volume->name()));
-    }
+    erase_name(values, *volume);
     values.erase(key);
   }
 }

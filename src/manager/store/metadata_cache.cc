@@ -3,9 +3,11 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <chrono>
 
 #include "base/probe.h"
+#include "manager/store/record_validation.h"
 #include "metadata/lease/lease_transitions.h"
 #include "metadata/revocations.h"
 
@@ -102,6 +104,9 @@ Future<> MetadataCache::follow_store() {
     if (std::exchange(needs_snapshot, false)) {
       records_ = {};
       revision_ = 0;
+      if (std::ranges::count(result->entries, kRevocationsKey, &KeyValue::key) == 0) {
+        apply_entry({.key = kRevocationsKey});
+      }
     }
     for (const KeyValue& entry : result->entries) {
       apply_entry(entry);
@@ -145,7 +150,10 @@ void MetadataCache::apply_entry(const KeyValue& entry) {
     status = cluster.get_status();
   } else if (entry.key == kRevocationsKey) {
     status = apply_revocations(entry);
-  } else if (entry.key == kReplicaNodesKey) {
+  } else {
+    status = validate_uncached_record(entry);
+  }
+  if (entry.key == kReplicaNodesKey) {
     records_.replica_nodes.reset();
   }
   if (status.is_ok()) {
@@ -158,9 +166,8 @@ void MetadataCache::apply_entry(const KeyValue& entry) {
 Status MetadataCache::apply_revocations(const KeyValue& entry) {
   const auto record = parse_record<proto::RevocationRecord>(entry);
   RETURN_IF_ERROR(record);
-  if (revocation_observer_ && record->revision() > revocation_revision_) {
-    revocation_revision_ = record->revision();
-    revocation_observer_(list_revoked_names(*record));
+  if (revocation_observer_) {
+    revocation_observer_(*record);
   }
   return {};
 }

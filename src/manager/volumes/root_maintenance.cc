@@ -12,8 +12,10 @@
 #include "backend/volume/snapshot_reader.h"
 #include "base/probe.h"
 #include "manager/placement/group_controller.h"
+#include "manager/restore/metadata_completeness.h"
 #include "manager/snapshots/snapshot_records.h"
 #include "manager/volumes/attachment.h"
+#include "manager/volumes/log_key_copier.h"
 #include "manager/volumes/root_changes.h"
 #include "manager/volumes/root_leases.h"
 #include "manager/volumes/volume_deletion.h"
@@ -65,8 +67,7 @@ Future<Result<bool>> check_records_refer_to(ManagerContext& context, std::uint64
   };
   const std::vector<KeyValue> exports =
       context.store.get_replica().list_entries(std::string(kSnapshotExportKeyPrefix));
-  co_return context.store.get_history().generation.is_unverified() ||
-      !cache.get_unreadable_keys().empty() ||
+  co_return !require_complete_metadata(context).is_ok() ||
       std::ranges::any_of(std::views::values(cache.get_volumes()), is_clone) ||
       std::ranges::any_of(std::views::values(cache.get_image_table().get_images()), is_image) ||
       std::ranges::any_of(exports, may_be_export);
@@ -91,6 +92,7 @@ RootMaintenance::RootMaintenance(AdminServices& services, stripe::GroupDirectory
     : services_(services), context_(services.context), groups_(groups), task_(run_continuously()) {}
 
 Future<> RootMaintenance::run_continuously() {
+  const Future<> log_key_copies = copy_log_keys_continuously(context_);
   while (true) {
     co_await context_.loop.sleep_for(kPollInterval);
     if (context_.store.check_state().is_ok()) {

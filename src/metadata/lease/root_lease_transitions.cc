@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "metadata/lease/lease_transitions.h"
+
 namespace twinblk {
 namespace {
 
@@ -55,6 +57,21 @@ void grant_root_lease(proto::VolumeRecord& record, const std::string& host,
   record.set_needs_root_lease(true);
 }
 
+bool return_refused_lease(proto::VolumeRecord& record, const std::string& host) {
+  if (record.lease().host() != host || record.refusal().empty() || record.fragments().empty()) {
+    return false;
+  }
+  proto::VolumeRecord without_lease = record;
+  without_lease.clear_lease();
+  if (list_volume_hosts(without_lease).contains(host)) {
+    return false;
+  }
+  proto::Copy holder;
+  holder.set_host(record.fragments().rbegin()->copies(0).host());
+  grant_lease(record, holder);
+  return true;
+}
+
 void end_lease(proto::VolumeRecord& record) {
   record.set_takeover_count(0);
   if (is_unverified(record)) {
@@ -81,6 +98,8 @@ void remove_layers(proto::VolumeRecord& record,
   record.set_takeover_count(0);
   record.set_converted_block_count(
       std::max(record.converted_block_count(), transition.converted_block_count()));
+  record.set_converted_object_block_count(
+      std::max(record.converted_object_block_count(), transition.converted_object_block_count()));
   if (transition.removes_legacy_layer()) {
     record.clear_legacy_layer();
   }

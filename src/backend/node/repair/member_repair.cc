@@ -1,6 +1,7 @@
 #include "backend/node/repair/member_repair.h"
 
 #include <bit>
+#include <utility>
 
 #include "base/probe.h"
 
@@ -21,11 +22,20 @@ constexpr std::size_t kExclusionBatchSize = 256;
 // Under load a group's digests often differ, so listing may take only a small share of the time.
 constexpr Duration kListingIntervalPerEntry = 20us;
 
+MemberMask select_members(const UnitGroup& group, proto::GroupMember::State state) {
+  MemberMask members = 0;
+  for (std::size_t index = 0; index < group.members.size(); ++index) {
+    members |= group.members[index].state == state ? MemberMask{1} << index : 0;
+  }
+  return members;
+}
+
 }  // namespace
 
-GroupSummary get_group_summary(const DriveStore& drive, GroupId group_id) {
+const GroupSummary& get_group_summary(const DriveStore& drive, GroupId group_id) {
+  static const GroupSummary empty_summary;
   const auto summary = drive.get_group_summaries().find(group_id);
-  return summary == drive.get_group_summaries().end() ? GroupSummary() : summary->second;
+  return summary == drive.get_group_summaries().end() ? empty_summary : summary->second;
 }
 
 MemberRepair::MemberRepair(DriveRepairContext& context, UnitGroup group)
@@ -40,19 +50,26 @@ bool MemberRepair::needs_fenced_listing() const {
   });
 }
 
+// An old image of the drive has the units of its index at that time, which no digest shows.
+std::uint64_t MemberRepair::count_unusable_units() const {
+  const GroupSummary& summary = get_group_summary(context_.drive, group_.id);
+  std::uint64_t count = summary.damaged_unit_count;
+  for (const auto& [unit_index, unit_count] : summary.intact_unit_counts) {
+    count += unit_index != own_index_ ? unit_count : 0;
+  }
+  return count;
+}
+
 bool MemberRepair::needs_listing(const Digests& digests) const {
-  const GroupSummary own = get_group_summary(context_.drive, group_.id);
+  const GroupSummary& own = get_group_summary(context_.drive, group_.id);
   const bool has_new_member = (answering_members_ & ~listed_members_) != 0;
-  if (is_listing_outdated_ || own.damaged_unit_count != known_damaged_count_ ||
+  if (is_listing_outdated_ || count_unusable_units() != known_unusable_count_ ||
       (has_new_member && (needs_fenced_listing() || !entries_.empty()))) {
     return true;
   }
   // Joining and outgoing members always differ, so they count only if the others are too few.
-  MemberMask members = 0;
-  for (std::size_t index = 0; index < group_.members.size(); ++index) {
-    const bool is_in_sync = group_.members[index].state == proto::GroupMember::IN_SYNC;
-    members |= is_in_sync || index == own_index_ ? MemberMask{1} << index : 0;
-  }
+  MemberMask members = select_members(group_, proto::GroupMember::IN_SYNC) | MemberMask{1}
+                                                                                 << own_index_;
   members &= answering_members_;
   if (!covers_completed_writes(group_, members)) {
     members = answering_members_;
@@ -119,9 +136,9 @@ void MemberRepair::apply_listing(GroupListing listing) {
   }
   Entries previous_entries = std::exchange(entries_, {});
   queue_.clear();
-  known_damaged_count_ = 0;
+  known_unusable_count_ = 0;
   for (const auto& [id, unit] : listing.missing_units) {
-    known_damaged_count_ += unit.is_damaged ? 1 : 0;
+    known_unusable_count_ += unit.is_unusable() ? 1 : 0;
     auto previous = previous_entries.extract(id);
     Entry entry = previous ? previous.mapped() : Entry{.discovery_time = now};
     if (entry.stage == Stage::kQueued || (unit.sources & ~entry.unit.sources) != 0) {
@@ -129,7 +146,7 @@ void MemberRepair::apply_listing(GroupListing listing) {
     }
     entry.stage = entry.stage == Stage::kQueued ? Stage::kNeeded : entry.stage;
     entry.unit = unit;
-    entry.is_overdue |= !is_compared_ || unit.is_damaged;
+    entry.is_overdue |= !is_compared_ || unit.is_unusable();
     erase_if_resolved(entries_.emplace_hint(entries_.end(), id, entry));
   }
   // A rebuilt unit is listed before it is read back.
@@ -152,9 +169,9 @@ bool MemberRepair::erase_if_resolved(Entries::iterator entry) {
   }
   if (is_stored) {
     for (std::uint64_t& difference : known_differences_) {
-      difference -= hash_stripe_id(id);
+      difference -= entry->second.unit.has_other_index ? 0 : hash_stripe_id(id);
     }
-    known_damaged_count_ -= entry->second.unit.is_damaged ? 1 : 0;
+    known_unusable_count_ -= entry->second.unit.is_unusable() ? 1 : 0;
   }
   entries_.erase(entry);
   return true;
@@ -305,21 +322,28 @@ void MemberRepair::finish_rebuild(const StripeId& stripe_id, const Status& resul
 
 void MemberRepair::describe_member(proto::GroupStatus& status) const {
   const TimePoint now = context_.server.loop.get_time();
-  const std::uint64_t damaged_count =
-      get_group_summary(context_.drive, group_.id).damaged_unit_count;
-  std::uint64_t missing_count = damaged_count - std::min(damaged_count, known_damaged_count_);
+  const std::uint64_t unusable_count = count_unusable_units();
+  std::uint64_t missing_count = unusable_count - std::min(unusable_count, known_unusable_count_);
   std::uint64_t lost_count = 0;
   bool has_unchecked_entry = false;
   // Otherwise an unreferenced stripe may be a completed write whose commit is yet to come (B7).
   const bool ignores_unreferenced = !entries_.empty() && are_silent_members_in_one_rack();
+  MemberMask uncopied_members = ~(listed_members_ & answering_members_);
+  const UnitMask silent_units = get_member_units(
+      group_, uncopied_members & ~select_members(group_, proto::GroupMember::OUTGOING));
   for (const auto& [id, entry] : entries_) {
     const Duration age = now - entry.discovery_time;
+    uncopied_members |= entry.unit.sources;
+    const bool may_be_complete =
+        std::cmp_greater_equal(
+            std::popcount(get_member_units(group_, entry.unit.sources) | silent_units),
+            group_.code.data_count) ||
+        compute_margin(entry.unit) >= 0;
     if (entry.stage == Stage::kFound) {
       // The check for an exclusion can take long, and the stripe may be committed meanwhile.
-      has_unchecked_entry |=
-          entry.is_overdue ||
-          (age >= kArrivalTimeout && compute_margin(entry.unit) >= 0 &&
-           !context_.drive.find_unit(id) && !context_.drive.was_recently_deleted(id));
+      has_unchecked_entry |= entry.is_overdue || (age >= kArrivalTimeout && may_be_complete &&
+                                                  !context_.drive.find_unit(id) &&
+                                                  !context_.drive.was_recently_deleted(id));
     } else if (entry.stage != Stage::kNeeded || compute_margin(entry.unit) >= 0) {
       ++missing_count;
     } else if (entry.is_unreferenced && ignores_unreferenced) {
@@ -327,6 +351,14 @@ void MemberRepair::describe_member(proto::GroupStatus& status) const {
     } else if (entry.is_overdue || age >= kIncompleteStripeTimeout) {
       ++missing_count;
       lost_count += age >= kLossDelay ? 1 : 0;
+    } else {
+      has_unchecked_entry |= may_be_complete;
+    }
+  }
+  uncopied_members &= select_members(group_, proto::GroupMember::OUTGOING);
+  for (std::size_t index = 0; index < group_.members.size(); ++index) {
+    if ((uncopied_members >> index & 1) != 0 && group_.members[index].unit_index == own_index_) {
+      status.add_uncopied_drive_ids(to_integer(group_.members[index].drive_id));
     }
   }
   status.set_is_caught_up(is_compared_ && !has_unchecked_entry && missing_count == 0);

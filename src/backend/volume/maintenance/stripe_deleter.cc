@@ -33,6 +33,7 @@ Future<> delete_retired_stripes(VolumeContext& context) {
       co_await context.changed.wait();
       continue;
     }
+    co_await context.root_register.wait_for_readers(context.retired.front().version);
     std::vector<StripePointer> pointers;
     for (const StripeDescriptor& stripe : context.retired.front().stripes) {
       context.stripes.remove_pointer(stripe.ordinal);
@@ -45,6 +46,20 @@ Future<> delete_retired_stripes(VolumeContext& context) {
   }
 }
 
+Future<> delete_uncommitted_stripes(VolumeContext& context, std::unique_ptr<StripeBatch> batch) {
+  RetiredStripes entry{.min_read_generation = ++context.read_generation};
+  co_await batch->wait_for_writes();
+  // An earlier read may still use the buffer of an open stripe.
+  while (!allows_deletion(context, entry.version, entry.min_read_generation)) {
+    co_await context.changed.wait();
+  }
+  entry.stripes = batch->get_written_stripes();
+  if (!entry.stripes.empty()) {
+    context.retired.push_back(std::move(entry));
+    context.changed.notify_all();
+  }
+}
+
 Future<> publish_anchored_checkpoints(VolumeContext& context) {
   while (context.failure.is_ok()) {
     std::size_t count = count_anchored_checkpoints(context);
@@ -52,6 +67,8 @@ Future<> publish_anchored_checkpoints(VolumeContext& context) {
       co_await context.changed.wait();
       continue;
     }
+    // The storage nodes delete every stripe that the published checkpoint excludes.
+    co_await context.root_register.wait_for_readers(context.checkpoints[count - 1].version);
     const Semaphore::Permit permit = co_await context.commit_mutex.acquire();
     proto::Root root = context.root;
     encode_stripe_pointer(context.checkpoints[count - 1].pointer,

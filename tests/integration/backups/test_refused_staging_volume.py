@@ -1,0 +1,36 @@
+"""A restored record may show the volume of a finished import under its staging name."""
+
+import subprocess
+from pathlib import Path
+
+from local_cluster import BINARY, MIB, LocalCluster, wait_until
+from upgraded_cluster import NodeProcesses
+
+
+def test_import_keeps_a_refused_staging_volume_of_its_name(
+    cluster: LocalCluster, scratch_directory: Path
+) -> None:
+    image_path, backup_path = scratch_directory / "disk.raw", scratch_directory / "cluster.backup"
+    image_path.write_bytes(b"x" * MIB)
+    command = ["volume", "import", "vm", str(image_path), "--iops", "1000"]
+    # Without hosts, the import waits with its staging volume.
+    cluster.kill_nodes(cluster.get_nodes("host"))
+    with subprocess.Popen([BINARY, *command, "--config", cluster.config]) as process:
+        try:
+            wait_until(lambda: cluster.run_json("volume", "list"), "the staging volume exists")
+            cluster.run("metadata", "backup", backup_path)
+        finally:
+            process.kill()
+
+    cluster.kill_nodes(name for name, pid in cluster.get_pids().items() if pid)
+    cluster.erase_data_directory("etcd0")
+    for path in cluster.directory.glob("*/data/*.journal"):
+        path.unlink()
+    with NodeProcesses(cluster) as processes:
+        cluster.start_node("etcd0")
+        for name in processes.nodes.keys() - {"etcd0"}:
+            processes.start_node(name)
+        wait_until(lambda: cluster.run("status", expected_exit_code=None).stdout, "a manager runs")
+        (staging_name,) = cluster.run_json("metadata", "restore", backup_path)["refused_volumes"]
+        cluster.run(*command)
+        assert {item["name"] for item in cluster.run_json("volume", "list")} == {staging_name, "vm"}
