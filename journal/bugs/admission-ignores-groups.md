@@ -20,4 +20,5 @@ The garbage allowance uses the same measure for the usual code. As a last resort
 **Tests.** `UnevenDrivesTest.GrownCluster*` stalls a write without the fix. `UnequalServers*` fails there only at its later collection.
 `FullDriveStopsOnlyWritesThatAreNeitherAdmittedNorReserved` replaces a test that required destage to wait for one full drive of three.
 
-**Cost.** `ClusterSpace` has other fields; a host and a manager of different releases use only the reported share. A skipped unit is rebuilt from the reserve for repair.
+**Cost.** With 7,200 drives the computation takes a manager 130 ms and a host 10 ms. My first version ran it at every poll and report. A manager now waits 0.5 ms for each drive
+between two, and a host starts only when the drives' responses could have changed its share by a sixteenth. `ClusterSpace` has other fields; a host and a manager of different releases use only the reported share. A skipped unit is rebuilt from the reserve for repair.

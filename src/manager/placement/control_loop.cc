@@ -26,6 +26,8 @@ constexpr int kFastPollCount = 4;
 constexpr Duration kDiscoveryDelay = 300ms;
 constexpr Duration kMaxDiscoveryDelay = 3s;
 constexpr Duration kMaxPlanInterval = 5s;  // Free space changes without changing the digest.
+// Computing the free space takes about 20 microseconds for each drive.
+constexpr Duration kSpaceDelayPerDrive = 500us;
 constexpr std::size_t kWitnessCount = 3;
 
 void add_drive_changes(const GroupTable& table, const FleetView& view, TableChanges& changes) {
@@ -268,7 +270,10 @@ Future<Result<bool>> ControlLoop::run_round() {
   }
   monitor_.update_drives(view, poll_time, loop_.get_time());
   TableChanges changes{.usual_code = choose_usual_code(view)};
-  space_.update_space(table, view, inventory.host_count, inventory.volume_count);
+  if (loop_.get_time() >= next_space_time_) {
+    next_space_time_ = loop_.get_time() + kSpaceDelayPerDrive * std::ssize(view.get_drives());
+    space_.update_space(table, view, inventory.host_count, inventory.volume_count);
+  }
   CO_RETURN_IF_ERROR(store_.check_revision(revision));
   add_drive_changes(table, view, changes);
   if (!should_plan_groups(view, changes)) {

@@ -49,6 +49,7 @@ class ControlLoop {
   Duration poll_period_;  // Of four polls.
   SuspensionMonitor monitor_;
   SpaceTracker space_;
+  TimePoint next_space_time_;
   std::vector<ServerPoll> polls_;
   // The drives that wait to be added: their number, when that last changed, and since when any do.
   std::size_t new_drive_count_ = 0;

@@ -23,7 +23,6 @@ class GroupSpace {
   // Returns nothing for a drive that has never reported its space.
   using SpaceLookup = absl::FunctionRef<std::optional<std::uint64_t>(DriveId)>;
 
-  GroupSpace() = default;
   GroupSpace(const GroupTable& table, ErasureCode code, SpaceLookup find_free_bytes);
 
   // Keeps the fractions of the drive's space that its groups have.

@@ -18,6 +18,7 @@ bool is_fraction(double value) { return value >= 0 && value <= 1; }
 bool SpaceEstimate::apply_report(const proto::ClusterSpace& report, const GroupTable& table,
                                  TimePoint now) {
   reported_share_bytes_ = std::min(report.host_share_bytes(), kUnreportedShareBytes);
+  table_ = &table;
   is_reported_exhausted_ = report.is_exhausted();
   if (is_fraction(report.garbage_allowance())) {
     space_.garbage_allowance = report.garbage_allowance();
@@ -28,6 +29,9 @@ bool SpaceEstimate::apply_report(const proto::ClusterSpace& report, const GroupT
   }
   local_space_.set_host_fraction(report.host_fraction());
   local_space_.set_margin_bytes(report.margin_bytes());
+  listed_share_bytes_ = reported_share_bytes_;
+  used_bytes_ = 0;
+  groups_.reset();
   const auto previous_drives = std::exchange(drives_, {});
   for (int index = 0; index < report.drive_ids_size(); ++index) {
     const DriveId drive_id{report.drive_ids(index)};
@@ -38,12 +42,10 @@ bool SpaceEstimate::apply_report(const proto::ClusterSpace& report, const GroupT
       drive.observed_bytes = previous->second.observed_bytes;
       drive.observation_time = previous->second.observation_time;
     }
-    drives_.try_emplace(drive_id, drive);
+    if (drives_.try_emplace(drive_id, drive).second) {
+      used_bytes_ += drive.get_used_bytes();
+    }
   }
-  groups_ = GroupSpace(table, kReplicatedCode, [this](DriveId drive_id) {
-    const auto entry = drives_.find(drive_id);
-    return entry == drives_.end() ? std::nullopt : std::optional(entry->second.observed_bytes);
-  });
   return update_share();
 }
 
@@ -54,9 +56,13 @@ bool SpaceEstimate::record_observation(DriveId drive_id, std::uint64_t available
     return false;
   }
   DriveSpace& drive = entry->second;
+  used_bytes_ -= drive.get_used_bytes();
   drive.observed_bytes = available_bytes;
   drive.observation_time = now;
-  groups_.set_free_bytes(drive_id, available_bytes);
+  used_bytes_ += drive.get_used_bytes();
+  if (groups_) {
+    groups_->set_free_bytes(drive_id, available_bytes);
+  }
   return update_share();
 }
 
@@ -66,10 +72,19 @@ std::optional<std::uint64_t> SpaceEstimate::find_reported_bytes(DriveId drive_id
 }
 
 bool SpaceEstimate::update_share() {
+  // A used byte takes at most one guest byte from the groups.
+  const double max_loss_bytes = local_space_.host_fraction() * static_cast<double>(used_bytes_);
+  if (!groups_ &&
+      max_loss_bytes * kShareToleranceDivisor > static_cast<double>(listed_share_bytes_)) {
+    groups_.emplace(*table_, kReplicatedCode, [this](DriveId drive_id) {
+      const auto entry = drives_.find(drive_id);
+      return entry == drives_.end() ? std::nullopt : std::optional(entry->second.observed_bytes);
+    });
+  }
   std::uint64_t share_bytes = reported_share_bytes_;
   bool is_exhausted = is_reported_exhausted_;
-  if (groups_.has_groups() && local_space_.host_fraction() > 0) {
-    assign_host_share(local_space_, groups_.get_guest_bytes());
+  if (groups_ && groups_->has_groups()) {
+    assign_host_share(local_space_, groups_->get_guest_bytes());
     share_bytes = std::min(share_bytes, local_space_.host_share_bytes());
     is_exhausted |= local_space_.is_exhausted();
   }

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -14,7 +15,8 @@ namespace twinblk::stripe {
 // reports, and any writer while the managers are down. It performs no I/O.
 class SpaceEstimate {
  public:
-  // Both return true if get_space() changed. It ignores small changes of the share.
+  // Both return true if get_space() changed. It ignores small changes of the share. `table`
+  // stays valid until the next report.
   bool apply_report(const proto::ClusterSpace& report, const GroupTable& table, TimePoint now);
   bool record_observation(DriveId drive_id, std::uint64_t available_bytes, TimePoint now);
 
@@ -28,6 +30,10 @@ class SpaceEstimate {
     std::uint64_t reported_bytes = 0;
     std::uint64_t observed_bytes = 0;
     TimePoint observation_time = TimePoint::min();
+
+    std::uint64_t get_used_bytes() const {
+      return reported_bytes - std::min(reported_bytes, observed_bytes);
+    }
   };
 
   bool update_share();
@@ -38,7 +44,11 @@ class SpaceEstimate {
   // These belong to the last report that listed the drives.
   proto::ClusterSpace local_space_;  // Without the drives.
   absl::flat_hash_map<DriveId, DriveSpace> drives_;
-  GroupSpace groups_;
+  std::uint64_t used_bytes_ = 0;  // The sum over drives_.
+  std::uint64_t listed_share_bytes_ = 0;
+  const GroupTable* table_ = nullptr;
+  // It takes milliseconds in a large cluster, so it is built once used_bytes_ can matter.
+  std::optional<GroupSpace> groups_;
 };
 
 }  // namespace twinblk::stripe
