@@ -6,12 +6,15 @@
 
 **Cause.** The shares were half of the free space, and repair leaves only a margin of about 3% of each drive.
 
-**Fix.** The shares are at most half of what the rebuild of any one server would leave: the free space less that server's data, and at least the margins. An admitted stripe also
-[skips a full drive](admission-ignores-groups.md) if B2 allows it.
+**Fix.** An admitted stripe [skips a full drive](admission-ignores-groups.md) if B2 allows it, which suffices for three racks, where a rebuild stays in its rack. With more racks, the shares
+are at most half of what the rebuild of any one server would leave, if it spreads evenly, and at least half of the margins.
+
+**Wrong turn.** The first limit applied to three racks too, and counted each rebuilt byte as a guest byte. In an outage of a half-empty cluster it cut the budgets to 1 MiB. Their small
+commits reached the limit of undersized stripes, and then waited 5.8 s for a long round of collection (`MoveUnderLoadOtherSeedTest`).
 
 **What remains.** The rebuild of several servers can still take more, if the host cannot destage during all of it. Its commit then waits until another volume frees space, a lost
 server returns or a drive is added.
 
 **Tests.** `FullBackendTest.AdmittedDataFitsAfterARebuildHasFilledADrive` fails without the fix. `SpaceTrackerTest.SharesFitIntoWhatTheRebuildOfAServerLeaves` covers the limit.
 
-**Cost.** A cluster of few servers has smaller dirty budgets once one server's data exceeds the free space. With four drives of 4 TB, all hosts together keep about 80 GB.
+**Cost.** A nearly full cluster with four or more racks has smaller dirty budgets. Four servers of 4 TB that are over 73% full allow about 80 GB for all hosts together.

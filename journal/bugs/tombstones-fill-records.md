@@ -8,8 +8,8 @@
 
 **Fix.** A replica replaces a tombstone's slot with a range of volume ids, in an update that needs no space, so a filled drive recovers at its start. Every shard fetches recent ranges and
 one page of the others from a random drive twice a second. Ids are consecutive, so each drive's ranges join across root groups, and their number follows the volumes that exist.
-The sweep joins a drive's ranges with its units, and forgets deleted volumes. A refused slot stays out of memory. Creation is refused by name at 11/16 of the records' space, which
-leaves room for catch-up and groups.
+The sweep joins a drive's ranges with its units, and forgets deleted volumes. A refused slot stays out of memory. Creation is refused by name at three quarters of the records' space, and
+catch-up and groups may now use seven eighths. My first limit for creation was 11/16, which no longer held the 300 clones of an existing test.
 
 **Rejected.** A floor below which a missing root means a deletion makes absence evidence (B7). A bitmap for each root group is smaller than slots, but still grows with every volume.
 

@@ -160,22 +160,20 @@ SpaceTracker::GuestSpace SpaceTracker::compute_guest_space(const GroupTable& tab
 std::uint64_t SpaceTracker::compute_bytes_after_rebuild(const GroupTable& table,
                                                         const FleetView& view,
                                                         std::uint64_t available_bytes) const {
-  // With three servers, only a drive can be rebuilt, on another one of its server.
-  const bool has_spare_server = view.get_node_count() > kReplicatedCode.get_unit_count();
+  // With three racks a rebuild stays in its rack, and admitted stripes can skip one full rack.
+  if (view.get_rack_count() <= kReplicatedCode.get_unit_count()) {
+    return available_bytes;
+  }
+  // A lost server takes its free space with it, and its data moves to the others.
   std::vector<std::uint64_t> node_bytes(view.get_node_count());
-  std::vector<std::uint64_t> drive_counts(view.get_node_count());
-  std::uint64_t rebuilt_bytes = 0;
   for (const DriveView& drive : view.get_drives()) {
     if (const auto known = drives_.find(drive.get_id());
         known != drives_.end() && !drive.is_rebuilt) {
-      std::uint64_t& size_bytes = node_bytes[drive.node_index];
-      size_bytes = has_spare_server ? size_bytes + known->second.allocated_bytes
-                                    : std::max(size_bytes, known->second.allocated_bytes);
-      if (++drive_counts[drive.node_index] > 1 || has_spare_server) {
-        rebuilt_bytes = std::max(rebuilt_bytes, size_bytes);
-      }
+      node_bytes[drive.node_index] += known->second.allocated_bytes + known->second.available_bytes;
     }
   }
+  const std::uint64_t rebuilt_bytes =
+      std::ranges::max(node_bytes) / kReplicatedCode.get_unit_count();
   const std::uint64_t margin_bytes =
       compute_group_bytes(table, kReplicatedCode, [](const DriveSpace& drive) {
         const std::uint64_t page_count =

@@ -230,7 +230,9 @@ TEST(SpaceTrackerTest, SharesFitIntoWhatTheRebuildOfAServerLeaves) {
     return 4 * tracker.get_space()->host_share_bytes();
   };
   EXPECT_GT(compute_shares(0.1), TestFleet::kDriveSizeBytes / 3);
-  EXPECT_LE(compute_shares(0.75), TestFleet::kDriveSizeBytes / 32);
+  // Each remaining drive then has 1 - 0.72 * 4 / 3 of its space.
+  EXPECT_LE(compute_shares(0.72), TestFleet::kDriveSizeBytes / 20);
+  EXPECT_LE(compute_shares(0.8), TestFleet::kDriveSizeBytes / 32);
   EXPECT_GT(compute_shares(0.9), TestFleet::kDriveSizeBytes / 64);
 }
 

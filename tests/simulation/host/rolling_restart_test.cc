@@ -1,5 +1,6 @@
 // What a restart copies, by the counters that the operator sees.
 
+#include "manager/placement/table_store.h"
 #include "support/cluster/scripted_fixture.h"
 
 namespace twinblk {
@@ -113,6 +114,33 @@ class StorageStopTest : public ScenarioFixture {
     simulator->run_until_ready(cluster->stop_host(cluster->get_node(name), is_announced));
   }
 
+  // A group that lacks two of its three replicas waits for one of them, and rebuilds neither.
+  std::string find_node_without_replicas_of_first_node() {
+    const auto read_entries = [this](std::string_view prefix) {
+      return cluster->get_metadata_server().read_prefix(std::string(prefix)).entries;
+    };
+    std::map<std::uint64_t, std::string> node_names;
+    std::set<std::string> candidates;
+    for (const KeyValue& entry : read_entries(stripe::kDriveKeyPrefix)) {
+      proto::Drive drive;
+      CHECK(drive.ParseFromString(*entry.value));
+      candidates.insert(node_names[drive.id()] = drive.node_name());
+    }
+    for (const KeyValue& entry : read_entries(stripe::kGroupKeyPrefix)) {
+      proto::StripeGroup group;
+      CHECK(group.ParseFromString(*entry.value));
+      std::set<std::string> names;
+      for (const proto::GroupMember& member : group.members()) {
+        names.insert(node_names.at(member.drive_id()));
+      }
+      if (group.data_count() == 1 && names.contains("storage0")) {
+        std::erase_if(candidates, [&](const std::string& name) { return names.contains(name); });
+      }
+    }
+    CHECK(!candidates.empty(), "every node shares a replicated group with storage0");
+    return *candidates.begin();
+  }
+
   std::size_t count_groups_on_first_node() {
     admin::v1::ListDrivesRequest request;
     request.set_node_name("storage0");
@@ -140,9 +168,10 @@ TEST_F(StorageStopTest, UnannouncedStopStartsARebuild) {
 }
 
 TEST_F(StorageStopTest, SecondAbsentNodeEndsTheDeferral) {
+  const std::string second_name = find_node_without_replicas_of_first_node();
   stop_storage_node("storage0", /*is_announced=*/true);
   simulator->run_for(5s);
-  stop_storage_node("storage1", /*is_announced=*/false);
+  stop_storage_node(second_name, /*is_announced=*/false);
   simulator->run_for(40s);
   EXPECT_EQ(count_groups_on_first_node(), 0U);
 }

@@ -510,7 +510,7 @@ Future<Status> DeviceStore::write_records(RecordUpdates updates) {
     const auto stored = get_records().find(key);
     if (value && stored == get_records().end()) {
       growth_bytes += count_record_bytes(key, *value);
-      max_bytes = committer_->get_max_record_bytes() * 3 / 4;
+      max_bytes = committer_->get_max_record_bytes() * 7 / 8;
     } else if (value) {
       growth_bytes += value->size() - std::min(value->size(), stored->second.size());
     } else if (stored != get_records().end()) {

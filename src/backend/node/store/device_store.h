@@ -64,12 +64,12 @@ class DeviceStore final : public DriveStore {
   void record_recent_deletion(const StripeId& stripe_id);
   qos::BackgroundPacer& get_background_pacer() override { return background_pacer_; }
 
-  // New keys may use three quarters of the records' space, so that the existing ones can change.
+  // New keys may use seven eighths of the records' space, so that the existing ones can change.
   // Updates that erase as much as they add are never refused.
   Future<Status> write_records(RecordUpdates updates) override;
   bool has_space_for_new_root() const override {
     return get_state().get_record_bytes() + pending_record_bytes_ <
-           committer_->get_max_record_bytes() * 11 / 16;
+           committer_->get_max_record_bytes() * 3 / 4;
   }
   const DriveState::Records& get_records() const override { return get_state().get_records(); }
 

@@ -261,7 +261,9 @@ TEST_F(GroupControllerTest, DestroyedGroupsAreCriticalUntilTheyAreAbandoned) {
     return simulator.run_until_ready(cluster_->get_controller().reset_destroyed_groups(loss))
         ->lost_count;
   };
-  EXPECT_EQ(count_lost_groups(), 0U);
+  EXPECT_EQ(simulator.run_until_ready(cluster_->get_controller().reset_destroyed_groups(loss))
+                ->get_total_count(),
+            0U);
   loss.destroyed_nodes.insert({"storage1", "storage2"});
   loss.is_accepted = true;
   EXPECT_EQ(count_lost_groups(), 2U);
