@@ -9,8 +9,7 @@
 **Fix.** An admitted stripe [skips a full drive](admission-ignores-groups.md) if B2 allows it, which suffices for three racks, where a rebuild stays in its rack. With more racks, the shares
 are at most half of what the rebuild of any one server would leave, if it spreads evenly, and at least half of the margins.
 
-**Wrong turn.** The first limit applied to three racks too, and counted each rebuilt byte as a guest byte. In an outage of a half-empty cluster it cut the budgets to 1 MiB. Their small
-commits reached the limit of undersized stripes, and then waited 5.8 s for a long round of collection (`MoveUnderLoadOtherSeedTest`).
+**Wrong turn.** The first limit applied to three racks too, and counted each rebuilt byte as a guest byte. In an outage of a half-empty cluster it cut the budgets to 1 MiB.
 
 **What remains.** The rebuild of several servers can still take more, if the host cannot destage during all of it. Its commit then waits until another volume frees space, a lost
 server returns or a drive is added.

@@ -52,7 +52,8 @@ std::uint64_t estimate_written_bytes(const VolumeContext& context, const StorePo
          estimate_stripe(0);
 }
 
-std::vector<Ordinal> choose_undersized_victims(VolumeContext& context, const StorePolicy& policy) {
+std::vector<Ordinal> choose_undersized_victims(VolumeContext& context, const StorePolicy& policy,
+                                               std::uint64_t max_block_count) {
   std::vector<Ordinal> victims;
   const TimePoint now = context.loop.get_time();
   for (const Ordinal ordinal : context.stripes.get_undersized_ordinals()) {
@@ -72,7 +73,8 @@ std::vector<Ordinal> choose_undersized_victims(VolumeContext& context, const Sto
   if (victims.size() < kMinUndersizedVictimCount) {
     return {};
   }
-  // Commits may wait for this round, so it merges only the smallest stripes and those like them.
+  // Commits may wait for this round, so it merges only the smallest stripes and those like them,
+  // and is no longer than another round.
   const auto get_page_count = [&context](Ordinal ordinal) {
     return context.stripes.find_stripe(ordinal)->descriptor.stored.pointer.page_count;
   };
@@ -81,7 +83,17 @@ std::vector<Ordinal> choose_undersized_victims(VolumeContext& context, const Sto
   constexpr std::uint32_t kTinyPageCount = 64;
   const std::uint32_t max_page_count =
       std::max(kTinyPageCount, 4 * get_page_count(by_size[kMinUndersizedVictimCount - 1]));
-  std::erase_if(victims, [&](Ordinal ordinal) { return get_page_count(ordinal) > max_page_count; });
+  victims.clear();
+  std::uint64_t block_count = 0;
+  for (const Ordinal ordinal : by_size) {
+    if (get_page_count(ordinal) > max_page_count ||
+        (victims.size() >= kMinUndersizedVictimCount && block_count >= max_block_count)) {
+      break;
+    }
+    victims.push_back(ordinal);
+    block_count += context.stripes.find_stripe(ordinal)->live_page_count;
+  }
+  std::ranges::sort(victims);
   return victims;
 }
 
@@ -193,7 +205,8 @@ class VictimSelector {
   }
 
   std::vector<Ordinal> select_from_ranking(Ranking ranking) {
-    const std::vector<Ordinal> undersized = choose_undersized_victims(context_, policy_);
+    const std::vector<Ordinal> undersized =
+        choose_undersized_victims(context_, policy_, max_block_count_);
     VictimSet victims(context_, policy_);
     double remaining_bytes =
         excess_bytes_ + kHysteresisFraction * get_live_raw_bytes(context_, policy_);
