@@ -13,7 +13,8 @@ catch-up and groups may now use seven eighths. My first limit for creation was 1
 
 **Rejected.** A floor below which a missing root means a deletion makes absence evidence (B7). A bitmap for each root group is smaller than slots, but still grows with every volume.
 
-**What remains.** An id that never had a root, such as an image's, divides two ranges for good. That costs 49 bytes on each drive.
+**What remains.** An id that never had a root, such as an image's, divides two ranges for good. That costs 49 bytes on each drive. A drive needs about that for each volume
+of the cluster, so with 70,000 volumes one below 4 GiB would refuse the ranges, and its replicas would not catch up. A tester found that by reading.
 
 **Tests.** `VolumeChurnTest`. All but `DrivesFromBeforeADeletionLearnIt` failed without the fix.
 
