@@ -14,6 +14,6 @@ The lift merges `abandon_count` and `conversion/images/`, ends outdated exports,
 
 Two omissions remain. The lift keeps the refusal's flags of single drives. It also unites the revocations, and so undoes
 a `certificate reinstate`: a three-way merge would instead undo a `certificate revoke` that found the name already
-revoked.
+revoked. `RefusalLimitsTest` shows both as expected failures.
 
 **Test.** `LiftedRecordsTest` and `MergeRulesTest`.

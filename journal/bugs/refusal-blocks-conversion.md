@@ -13,5 +13,8 @@ chunks of unlisted objects are freed.
 Ending in every unverified generation was rejected: a lift could return a volume whose root still has a legacy layer,
 and its reads need the stores' metadata.
 
+An independent tester (a model) who read the fix saw that the abandonment would free the chunks of a listed clone's
+unlisted ancestor. It now frees nothing while any chain of records is broken. That has no test.
+
 **Test.** `test_refusal_by_a_release_does_not_block_the_conversion`, `test_abandoned_refusal_ends_the_conversion` and
 `AbandonedRefusalTest`. The adoption after the end has no test.

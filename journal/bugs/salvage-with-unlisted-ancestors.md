@@ -11,5 +11,7 @@ follows the roots.
 `unlisted_ancestor_ids`. Capabilities and the chain limit use them. An existing copy must be salvaged again.
 
 Hidden records for those ancestors were rejected, since their collection would delete volumes that a lift may return.
+Once reads of a root were checked against the record's anchor, the salvage waited for ever for those records; an
+unlisted volume now has no anchor.
 
-**Test.** `JournalLossTest.SalvagedCopyReadsAncestorsThatTheRestoreDoesNotList`.
+**Test.** `UnlistedAncestorTest`.

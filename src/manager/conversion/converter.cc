@@ -6,6 +6,7 @@
 
 #include "backend/conversion/freeze_record.h"
 #include "backend/conversion/frozen_store.h"
+#include "manager/images/parent_chain.h"
 #include "manager/restore/metadata_completeness.h"
 #include "metadata/generation.h"
 
@@ -41,12 +42,17 @@ std::vector<std::string_view> list_unconverted_names(const MetadataCache& cache)
   return names;
 }
 
-std::set<std::uint64_t> list_cloned_image_ids(const MetadataCache& cache) {
-  std::set<std::uint64_t> image_ids;
+// The images and ancestors that a volume names, and that have no volume record.
+std::set<std::uint64_t> list_unrecorded_parent_ids(const MetadataCache& cache) {
+  std::set<std::uint64_t> ids;
   for (const auto& [volume_id, volume] : cache.get_volumes()) {
-    image_ids.insert(volume.image().id());
+    if (volume.has_image()) {
+      ids.insert(volume.image().id());
+    }
+    std::ranges::copy(list_ancestor_ids(cache, volume), std::inserter(ids, ids.end()));
   }
-  return image_ids;
+  std::erase_if(ids, [&cache](std::uint64_t id) { return cache.find_volume(id) != nullptr; });
+  return ids;
 }
 
 // B7. Holders report their progress, and the removal of the layer, only once its root is anchored.
@@ -334,13 +340,14 @@ Result<Record> Converter::get_freeze_record() const {
 
 // An unreadable record may be that of a clone.
 bool Converter::is_object_released(std::uint64_t object_id,
-                                   const std::set<std::uint64_t>& cloned_ids) const {
+                                   const std::set<std::uint64_t>& parent_ids) const {
   const MetadataCache& cache = context_.cache;
-  if (cloned_ids.contains(object_id) || !cache.get_unreadable_keys().empty()) {
+  if (parent_ids.contains(object_id) || !cache.get_unreadable_keys().empty()) {
     return false;
   }
+  // Any unlisted object may be the ancestor of a parent without a record.
   return cache.is_volume_deleted(object_id) ||
-         (cache.get_entry_revision(kAbandonedObjectsKey) != 0 &&
+         (parent_ids.empty() && cache.get_entry_revision(kAbandonedObjectsKey) != 0 &&
           require_complete_metadata(context_).is_ok() &&
           !cache.get_image_table().may_contain_id(object_id));
 }
@@ -357,13 +364,13 @@ Future<Result<proto::ConversionProgress>> Converter::get_progress(
   proto::ConversionProgress progress;
   progress.set_is_finished(record_.is_finished());
   bool has_deletion = false;
-  std::optional<std::set<std::uint64_t>> cloned_ids;
+  std::optional<std::set<std::uint64_t>> parent_ids;
   for (const std::uint64_t object_id : request.object_ids()) {
     const proto::VolumeRecord* volume = cache.find_volume(object_id);
-    if (volume == nullptr && !cloned_ids) {
-      cloned_ids = list_cloned_image_ids(cache);
+    if (volume == nullptr && !parent_ids) {
+      parent_ids = list_unrecorded_parent_ids(cache);
     }
-    const bool is_deleted = volume == nullptr && is_object_released(object_id, *cloned_ids);
+    const bool is_deleted = volume == nullptr && is_object_released(object_id, *parent_ids);
     has_deletion |= is_deleted;
     const std::uint64_t absent_count = is_deleted ? conversion::kAllBlocks : 0;
     progress.add_converted_block_counts(volume != nullptr ? count_converted_blocks(*volume)

@@ -48,7 +48,7 @@ class Converter {
   Status require_final_records() const;
   Future<Status> finish_if_converted();
   // True if no record will ever need the chunks of the volume or image, which has no volume record.
-  bool is_object_released(std::uint64_t object_id, const std::set<std::uint64_t>& cloned_ids) const;
+  bool is_object_released(std::uint64_t object_id, const std::set<std::uint64_t>& parent_ids) const;
   std::set<std::string> list_awaited_nodes(const proto::FreezeRecord& record) const;
   void add_replica_problems(RedundancyReport& report) const;
   bool has_chunk_placement() const;

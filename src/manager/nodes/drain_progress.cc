@@ -90,13 +90,9 @@ void add_reasons(DrainProgress& progress, std::vector<std::string> reasons) {
 Future<DrainProgress> measure_local_state(ManagerContext& context, std::string host) {
   const proto::HostReport report = co_await survey_host(context, std::move(host));
   DrainProgress progress;
-  // Such a record names no host, so whatever the log has may belong to it.
-  if (report.log_cost_bytes() > 0 &&
-      std::ranges::any_of(std::views::values(context.cache.get_volumes()), is_unverified)) {
+  if (std::string reason = describe_unrecorded_log(context, report); !reason.empty()) {
     progress.set_remaining_bytes(report.log_cost_bytes());
-    progress.add_wait_reasons(
-        "its log may have the only writes of volumes that a restore has refused; it keeps them "
-        "until those volumes are deleted");
+    progress.add_wait_reasons(std::move(reason));
   }
   if (std::string reason = describe_unstored_usage(report); !reason.empty()) {
     progress.add_wait_reasons(std::move(reason));

@@ -2,10 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <ranges>
 #include <set>
 #include <utility>
 
 #include "host/mirror/copy_report.h"
+#include "manager/restore/metadata_completeness.h"
 #include "manager/snapshots/snapshot_exports.h"
 #include "manager/status/fleet_survey.h"
 #include "metadata/lease/witness_host.h"
@@ -99,6 +102,21 @@ Future<proto::HostReport> survey_host(ManagerContext& context, std::string host)
     }
   }
   co_return std::move(sum);
+}
+
+std::string describe_unrecorded_log(const ManagerContext& context,
+                                    const proto::HostReport& report) {
+  if (report.log_cost_bytes() == 0) {
+    return "";
+  }
+  if (std::ranges::any_of(std::views::values(context.cache.get_volumes()), is_unverified)) {
+    return "its log may have the only writes of volumes that a restore has refused; it keeps them "
+           "until those volumes are deleted";
+  }
+  const Status status = require_complete_metadata(context);
+  return status.is_ok() ? ""
+                        : fmt::format("its log may have the only writes of unlisted volumes: {}",
+                                      status.get_message());
 }
 
 std::string describe_unstored_usage(const proto::HostReport& report) {

@@ -31,5 +31,8 @@ Future<proto::HostReport> survey_host(ManagerContext& context, std::string host)
 
 // Empty if the result of survey_host() has no unstored usage.
 std::string describe_unstored_usage(const proto::HostReport& report);
+// For a host that no record names. Empty unless its log may have the writes of a volume whose
+// record is unverified or not listed.
+std::string describe_unrecorded_log(const ManagerContext& context, const proto::HostReport& report);
 
 }  // namespace twinblk

@@ -198,6 +198,11 @@ Future<Status> check_no_dependent_state(ManagerContext& context, std::string hos
         fmt::join(blockers, "; "));
   }
   const proto::HostReport report = co_await survey_host(context, host);
+  if (const std::string reason = describe_unrecorded_log(context, report); !reason.empty()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "host {} is in use: {}. To give that up, add --accept-rollback-risk", host,
+                         reason);
+  }
   if (const std::string reason = describe_unstored_usage(report); !reason.empty()) {
     co_return make_error(ErrorCode::kTimeout, "host {} is not removed yet: {}", host, reason);
   }

@@ -1,6 +1,7 @@
 // I22 when storage nodes join while a write quorum of the earlier replica nodes is down.
 
 #include "manager/store/records.h"
+#include "support/checkers/targets/target_check.h"
 #include "support/cluster/restore_fixture.h"
 
 namespace twinblk {
@@ -216,6 +217,16 @@ TEST_F(AddedReplicaNodeTest, RemovalWithoutAcceptedMetadataLossCreatesNoSecondQu
   start_nodes(NodeType::kHost);
   ASSERT_OK(get_status(restore_backup()));
   expect_confirmed_volumes();
+}
+
+TEST_F(AddedReplicaNodeTest, NodeRemovedWithAcceptedLossConfirmsNothingOnARolledBackEtcd) {
+  replace_replica_nodes({"storage1", "storage2"});
+  remove_node("storage1");
+  try_creation("first");
+  run_only({"storage1", "storage2"}, etcd_snapshot);
+  try_creation("second");
+  expect_at_most("confirming_history_count", static_cast<double>(confirmed_names.size()), 1,
+                 ExpectedFailure{.regression_limit = 2});
 }
 
 TEST_F(AddedReplicaNodeTest, LostNodeNeedsAcceptedMetadataLoss) {

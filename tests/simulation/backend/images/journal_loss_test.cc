@@ -49,7 +49,10 @@ TEST_F(JournalLossTest, SalvageIncludesTheBlocksBeyondTheSizeInTheBackup) {
   EXPECT_EQ(read_blocks("copy", kLastRange), 3);
 }
 
-TEST_F(JournalLossTest, SalvagedCopyReadsAncestorsThatTheRestoreDoesNotList) {
+class UnlistedAncestorTest : public JournalLossFixture, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(IsRootRolledBack, UnlistedAncestorTest, testing::Bool());
+
+TEST_P(UnlistedAncestorTest, SalvagedCopyHasTheInheritedBlocks) {
   start_cluster();
   create_image("base");
   attach_new_clone("template", "base");
@@ -66,10 +69,14 @@ TEST_F(JournalLossTest, SalvagedCopyReadsAncestorsThatTheRestoreDoesNotList) {
   ids.set_first_volume_id(vm_id);
   add_conditional_write(erasure, "cluster", ids);
   erasure.comparisons.clear();
-  for (const proto::VolumeRecord& record : read_volume_records(*cluster)) {
+  for (proto::VolumeRecord& record : read_volume_records(*cluster)) {
     if (record.id() != vm_id) {
       erasure.mutations.push_back({make_volume_key(record.id()), std::nullopt});
       erasure.mutations.push_back({make_name_key(record.name()), std::nullopt});
+    } else if (GetParam()) {
+      // The salvage then copies every block.
+      record.set_root_commit_number(record.root_commit_number() + 100);
+      erasure.mutations.push_back({make_volume_key(vm_id), record.SerializeAsString()});
     }
   }
   ASSERT_OK(get_status(cluster->get_metadata_server().commit(erasure)));
@@ -77,6 +84,8 @@ TEST_F(JournalLossTest, SalvagedCopyReadsAncestorsThatTheRestoreDoesNotList) {
   auto salvage = make_request<api::SalvageVolumeRequest>("vm");
   salvage.set_target_name("copy");
   ASSERT_OK(get_status(run_command(&Manager::salvage_volume, salvage)));
+  const KeyValue name = cluster->get_metadata_server().read_key("names/copy");
+  EXPECT_EQ(parse_record<proto::NameRecord>(name)->salvage().is_full_copy(), GetParam());
   attach_volume("copy", "host2");
   EXPECT_EQ(read_blocks("copy", {0, 128}), 1);
   EXPECT_EQ(read_blocks("copy", {128, 128}), 2);
@@ -95,6 +104,25 @@ TEST_F(JournalLossTest, ImageThatARefusalMarksIncompleteIsNotReplaced) {
   ASSERT_NO_FATAL_FAILURE(lift_refusal());
   attach_new_clone("clone", "golden");
   EXPECT_EQ(read_blocks("clone", {0, 256}), 1);
+}
+
+TEST_F(JournalLossTest, HostWithTheLogOfAnUnlistedVolumeIsNeitherDrainedNorRemoved) {
+  start_cluster();
+  apply_command(&Manager::detach_volume, "source");
+  take_backup();
+  create_volume("later");
+  attach_volume("later", "host1");
+  write_blocks("later", {0, 8}, 2);
+  cluster->set_units_reachable(cluster->get_node("host1"), false);
+  ASSERT_NO_FATAL_FAILURE(refuse_volumes());
+  apply_command(&Manager::delete_volume, "source");
+
+  const auto drain =
+      run_command(&Manager::drain_node, make_request<api::DrainNodeRequest>("host1"));
+  EXPECT_THAT(drain.get_status().get_message(), testing::HasSubstr("unlisted volumes"));
+  const auto removal =
+      run_command(&Manager::remove_node, make_request<api::RemoveNodeRequest>("host1"));
+  EXPECT_EQ(removal.get_status().get_code(), ErrorCode::kFailedPrecondition);
 }
 
 }  // namespace
