@@ -127,7 +127,8 @@ void hide_volume(proto::VolumeRecord& record, std::uint64_t base_epoch) {
   if (!is_hidden(record)) {
     record.set_deletion_phase(proto::VolumeRecord::HIDDEN);
   }
-  record.set_epoch(std::max(record.epoch(), base_epoch));
+  // Only the lease has the epoch of an unverified record.
+  record.set_epoch(std::max({record.epoch(), record.lease().epoch(), base_epoch}));
   record.clear_refusal();
   record.clear_fragments();
   record.clear_pending_snapshots();

@@ -72,7 +72,10 @@ TEST_F(IncompleteCloneTest, FailingCreationKeepsTheVolumeThatHasTakenItsName) {
   ASSERT_OK(get_status(run_command(&Manager::rename_volume, rename)));
   ASSERT_FALSE(repetition.is_ready());
   set_destage_enabled(true);
-  EXPECT_FALSE(simulator.run_until_ready(std::move(repetition)).is_ok());
+  const Status error = simulator.run_until_ready(std::move(repetition)).get_status();
+  EXPECT_EQ(error.get_code(), ErrorCode::kFailedPrecondition);
+  EXPECT_THAT(error.get_message(), testing::HasSubstr("a concurrent command deleted"));
+  ASSERT_TRUE(etcd.read_key(key).value) << "the hidden record has not outlasted the creation";
 
   simulator.run_for(10s);
   const auto shown =
