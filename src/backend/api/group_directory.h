@@ -48,6 +48,10 @@ class GroupDirectory {
   virtual void request_refresh() = 0;
   // Starts an update from the server of a drive that is known to have a newer group.
   virtual void request_refresh_from(DriveId drive_id) = 0;
+  // The same, with a result. It waits for as long as that server answers pings.
+  virtual Future<Status> read_groups_from(DriveId /*drive_id*/) {
+    return Future<Status>::make_ready();
+  }
   virtual Future<> wait_for_change() = 0;
   // States that an operation cannot proceed because the drive does not answer. Repeat it about
   // every 250 ms while that lasts; the managers then suspend the drive.

@@ -88,6 +88,8 @@ class RootRegister {
   virtual Future<Result<proto::Root>> read_snapshot_root(SnapshotRootQuery /*query*/) {
     return read_root();
   }
+  // True if a member may still supply a newer root than the latest read_snapshot_root() has seen.
+  virtual bool may_be_rolled_back() const { return false; }
   virtual Future<> renew_pin(std::uint64_t /*pin_id*/) { return Future<>::make_ready(); }
 
   // Each attempt to send a commit first awaits `check`, and fails with its error. Any drives may

@@ -103,6 +103,7 @@ class PieceRead {
   bool is_unrecoverable() const;
   Future<bool> refresh_members();
   void release_window() { pacer_.release_read_window(std::exchange(window_cost_, 0)); }
+  void set_idle(State previous_state);
   void report_missing_unit();
   void report_outcome();
   Status make_loss_error() const;
@@ -398,14 +399,34 @@ bool PieceRead::is_unrecoverable() const {
 }
 
 // The units may have moved. Their former drives know that even while no manager answers.
+// Returns false only if a manager or such a drive has confirmed the members.
 Future<bool> PieceRead::refresh_members() {
   for (const Source& source : sources_) {
     if (source.state == State::kMissing) {
       client_.groups.request_refresh_from(source.location.drive_id);
     }
   }
-  co_await wait_at_most(client_.loop, kGroupRefreshTimeout, client_.groups.read_current_groups());
-  co_return reload_members();
+  Future<> manager_read = client_.groups.read_current_groups();
+  Future<> timer = client_.loop.sleep_for(kGroupRefreshTimeout);
+  co_await wait_for_any(manager_read, timer);
+  Status status;
+  const auto missing = std::ranges::find(sources_, State::kMissing, &Source::state);
+  if (!manager_read.is_ready() && missing != sources_.end()) {
+    status = co_await client_.groups.read_groups_from(missing->location.drive_id);
+  }
+  if (reload_members()) {
+    co_return true;
+  }
+  if (!status.is_ok()) {
+    set_idle(State::kMissing);
+  }
+  co_return !status.is_ok();
+}
+
+void PieceRead::set_idle(State previous_state) {
+  for (Source& source : sources_) {
+    source.state = source.state == previous_state ? State::kIdle : source.state;
+  }
 }
 
 void PieceRead::report_missing_unit() {
@@ -498,12 +519,14 @@ Future<Result<Buffer>> PieceRead::read_rows() {
     for (Source& source : sources_) {
       if (is_hedge && source.state == State::kPending) {
         source.state = State::kLate;
-      } else if (is_retry && source.state == State::kUnreachable) {
-        source.state = State::kIdle;
       }
     }
     hedge_count_ += is_hedge ? 1 : 0;
     if (is_retry) {
+      set_idle(State::kUnreachable);
+      if (!has_queued_call()) {
+        set_idle(State::kMissing);  // Repair may have supplied the unit.
+      }
       retry_time = TimePoint::max();
       client_.groups.request_refresh();
       reload_members();

@@ -134,6 +134,20 @@ TEST_P(CodeTest, ReadWaitsWhileUnreachableDrivesMayHoldThePage) {
   EXPECT_TRUE(read.get_value().is_ok());
 }
 
+TEST_P(CodeTest, WaitingReadUsesAUnitThatRepairHasSupplied) {
+  const WrittenStripe stripe = write_stripe(64);
+  const auto units = nodes_[0].drive.units;
+  for (std::size_t index = 0; index < GetParam().parity_count; ++index) {
+    nodes_[index].drive.erase_unit(stripe.pointer.id);
+  }
+  stop_node(nodes_.size() - 1);
+  Future<Status> read = start_read(stripe, 0, 1);
+  EXPECT_FALSE(completes_within(read, 5s));
+  nodes_[0].drive.units = units;
+  ASSERT_TRUE(completes_within(read, 2s));
+  EXPECT_TRUE(read.get_value().is_ok());
+}
+
 TEST_P(CodeTest, DeletedStripeIsNeitherFoundNorListed) {
   std::vector<WrittenStripe> stripes;
   stripes.reserve(12);

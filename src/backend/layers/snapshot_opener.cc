@@ -278,7 +278,8 @@ class SnapshotLayers final : public PayerVolume {
       co_await wait_for_any(query, timer);
       const bool is_complete = query.is_ready();
       const Status error = is_complete ? query.get_value().get_status() : Status();
-      if (is_complete && error.get_code() != ErrorCode::kNotFound && !is_denial(error)) {
+      if (is_complete && error.get_code() != ErrorCode::kNotFound &&
+          error.get_code() != ErrorCode::kUnavailable && !is_denial(error)) {
         co_return query.take_value();
       }
       Future<Status> reload = update_.request_read();

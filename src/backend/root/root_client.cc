@@ -160,6 +160,8 @@ class ReplicatedRootRegister final : public RootRegister {
     co_return current.is_ready() ? current.take_value() : newer.take_value();
   }
 
+  bool may_be_rolled_back() const override { return may_be_rolled_back_; }
+
   Future<> renew_pin(std::uint64_t pin_id) override {
     proto::ReadRootRequest request = make_read(pin_id);
     request.mutable_replica()->set_is_partial(true);
@@ -203,6 +205,9 @@ class ReplicatedRootRegister final : public RootRegister {
       CO_RETURN_IF_ERROR(responses);
       const proto::RootSlot& slot = choose_current_slot(*responses);
       const proto::StripeGroup& group = *caller_.groups.find_group(group_id_);
+      may_be_rolled_back_ = may_lack_commits(group) ||
+                            !list_replicas(group, {proto::GroupMember::EVICTED}).empty() ||
+                            std::ranges::any_of(*responses, &proto::RootSlotResponse::is_merging);
       const bool is_outdated = !has_root(slot) || get_root_version(slot) < known_version ||
                                (get_root_version(slot) == known_version && may_lack_commits(group));
       if (!is_outdated ||
@@ -488,6 +493,7 @@ class ReplicatedRootRegister final : public RootRegister {
   bool is_acquired_ = false;
   bool is_skipping_ = false;        // The latest commit has completed without some member.
   bool has_silent_member_ = false;  // The latest read_snapshot_root() has, too.
+  bool may_be_rolled_back_ = false;
   TimePoint skip_end_time_;
   RootVersion unpinned_version_;  // No reader pins an earlier root.
 };

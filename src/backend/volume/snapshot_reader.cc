@@ -249,6 +249,10 @@ class OpenSnapshotReader final : public SnapshotReader {
       if (load.is_ready() && error.is_ok()) {
         Status status = adopt_map(std::move(map), loop_.get_time() - start_time);
         // Only the current root shows that the snapshot is gone.
+        if (!status.is_ok() && query.needs_current_root && root_register_.may_be_rolled_back()) {
+          co_return make_error(ErrorCode::kUnavailable,
+                               "{}, unless an absent drive has a newer root", status);
+        }
         if (status.is_ok() || std::exchange(query.needs_current_root, true)) {
           co_return status;
         }

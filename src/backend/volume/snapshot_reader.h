@@ -20,7 +20,7 @@ struct SnapshotReaderOptions {
 // reads them, it pins a root, so an operation completes however fast the volume is overwritten.
 //
 // An operation fails with kNotFound only if the current root lacks the snapshot or is a tombstone.
-// Lost data is kCorruption.
+// That is kUnavailable while an absent replica may have a root with it. Lost data is kCorruption.
 class SnapshotReader {
  public:
   virtual ~SnapshotReader() = default;

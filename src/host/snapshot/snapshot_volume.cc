@@ -5,11 +5,13 @@ namespace {
 
 // Nobody pays for an export. Its weight is that of a small volume.
 constexpr VolumeRate kExportRate{.paid_iops = 1, .weight = 1000};
+constexpr Duration kRetryInterval = std::chrono::milliseconds(250);
 
 }  // namespace
 
 SnapshotVolume::SnapshotVolume(ShardContext& context, proto::SnapshotExportRecord record)
-    : record_(std::move(record)),
+    : loop_(context.loop),
+      record_(std::move(record)),
       layers_(context.backend.open_snapshot({VolumeId{record_.snapshot().volume_id()},
                                              record_.snapshot().root_group_id(),
                                              record_.snapshot().id()})),
@@ -22,6 +24,10 @@ SnapshotVolume::SnapshotVolume(ShardContext& context, proto::SnapshotExportRecor
 
 Future<Result<BufferList>> SnapshotVolume::read(ByteRange range) {
   Result<std::vector<Extent>> extents = co_await layers_->read(get_covering_blocks(range));
+  while (extents.get_status().get_code() == ErrorCode::kUnavailable) {
+    co_await loop_.sleep_for(kRetryInterval);
+    extents = co_await layers_->read(get_covering_blocks(range));
+  }
   const Result<BufferList> buffers = co_await keys_.decrypt_extents(std::move(extents));
   CO_RETURN_IF_ERROR(buffers);
   co_return slice_buffers(*buffers, range.offset % kBlockSize, range.size_bytes);

@@ -28,6 +28,7 @@ class SnapshotVolume final : public BlockVolume {
   Future<Result<std::vector<ByteRange>>> find_changed_ranges(ByteRange range) override;
 
  private:
+  EventLoop& loop_;
   proto::SnapshotExportRecord record_;
   std::unique_ptr<LayeredVolume> layers_;
   VolumeKeys keys_;

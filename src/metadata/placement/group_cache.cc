@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <set>
 
@@ -61,6 +62,13 @@ class PolledGroupCache final : public GroupCache {
     } else if (!server_fetch_.is_pending()) {
       server_fetch_ = fetch_from_server(get_endpoint(drive_id));
     }
+  }
+
+  Future<Status> read_groups_from(DriveId drive_id) override {
+    const auto [read, is_new] = server_reads_.try_emplace(drive_id, [this, drive_id] {
+      return fetch_update(get_endpoint(drive_id), /*is_linearizable=*/false, /*has_timeout=*/false);
+    });
+    return read->second.request_read();
   }
 
   Future<> wait_for_change() override { return changed_.wait(); }
@@ -192,22 +200,25 @@ class PolledGroupCache final : public GroupCache {
     static_cast<void>(co_await fetch_update(std::move(server), /*is_linearizable=*/false));
   }
 
-  Future<Result<Update>> call_server(Endpoint server, proto::GetGroupTableRequest request) {
-    const CallOptions options{.timeout = kFetchTimeout};
+  Future<Result<Update>> call_server(Endpoint server, proto::GetGroupTableRequest request,
+                                     bool has_timeout) {
+    const CallOptions options{.timeout = has_timeout ? kFetchTimeout : kPingTimeout,
+                              .waits_while_peer_answers = !has_timeout};
     Result<Message<Update>> response = co_await rpc_client_.call<Update>(server, request, options);
     CO_RETURN_IF_ERROR(response);
     co_return std::move(response->body);
   }
 
   // Without `server` it asks a manager.
-  Future<Status> fetch_update(std::optional<Endpoint> server, bool is_linearizable) {
+  Future<Status> fetch_update(std::optional<Endpoint> server, bool is_linearizable,
+                              bool has_timeout = true) {
     proto::GetGroupTableRequest request;
     request.set_known_version(table_.get_version());
     request.set_is_linearizable(is_linearizable);
     request.set_includes_available_bytes(loop_.get_time() >= next_space_time_);
     Update update;
     for (int page_count = 0; page_count < kMaxPageCount; ++page_count) {
-      Future<Result<Update>> call = server ? call_server(*server, request)
+      Future<Result<Update>> call = server ? call_server(*server, request, has_timeout)
                                            : manager_client_.call<Update>(request, kFetchTimeout);
       const Result<Update> page = co_await call;
       CO_RETURN_IF_ERROR(page);
@@ -288,6 +299,7 @@ class PolledGroupCache final : public GroupCache {
   Condition refresh_requested_;
   Condition changed_;
   CoalescedRead current_read_{[this] { return fetch_update(std::nullopt, true); }};
+  std::map<DriveId, CoalescedRead> server_reads_;
   Future<> server_fetch_;
   Future<> ping_;
   Future<> slow_reports_;

@@ -5,6 +5,7 @@
 #include "metadata/lease/capability_fetcher.h"
 #include "proto/stripe_root_service.pb.h"
 #include "proto/stripe_unit.pb.h"
+#include "support/checkers/targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -373,6 +374,22 @@ TEST_F(ParentAccessTest, I23CapabilityOfAnEndedExportIsRefusedAfterAStorageNodeR
 TEST_F(ParentAccessTest, I23CapabilityOfADeletedCloneIsRefusedAfterAStorageNodeRestarts) {
   attach_new_clone("clone", "base", "host1");
   expect_lasting_denial([this] { delete_volume("clone"); });
+}
+
+// While a record is unreadable or a restore is unproven, a running clone may lack its record.
+TEST_F(ParentAccessTest, I23CapabilityOfADeletedCloneIsRefusedWhileTheMetadataIsIncomplete) {
+  attach_new_clone("clone", "base", "host1");
+  ASSERT_EQ(fetch_capability(), ErrorCode::kOk);
+  delete_volume("clone");
+  simulator.run_for(6s);
+  SimulatedMetadataStore store(cluster->get_metadata_server(), cluster->get_operator_loop());
+  Transaction transaction{.mutations = {{make_volume_key(source_id + 1000), "unreadable"}}};
+  ASSERT_TRUE(simulator.run_until_ready(store.commit(std::move(transaction))).is_ok());
+  simulator.run_for(6s);
+  EXPECT_TRUE(is_denied<proto::ReadUnitRequest>());
+  restart_storage_node();
+  expect_at_least("is_denied_after_restart", is_denied<proto::ReadUnitRequest>() ? 1 : 0, 1,
+                  ExpectedFailure{});
 }
 
 TEST_F(ParentAccessTest, I23ReaderCapabilityThatNoManagerSignedIsUseless) {

@@ -61,6 +61,39 @@ TEST_F(UnusableRootGroupTest, KeyRotationDoesNotTrustARootBelowItsAnchor) {
   EXPECT_EQ(read_blocks("late", {0, 8}), 2);
 }
 
+TEST_F(UnusableRootGroupTest, ExportWaitsWhileARolledBackRootLacksItsSnapshot) {
+  options.storage_count = 3;
+  options.key_source = nullptr;
+  start_cluster();
+  apply_command(&Manager::destage_volume, "source");
+  const std::vector<SimulatedNode*> nodes = cluster->list_nodes(NodeType::kStorage);
+  const std::array old_images{nodes[0]->devices[0]->take_snapshot(),
+                              nodes[1]->devices[0]->take_snapshot()};
+  create_snapshot("source@base");
+  auto attachment = make_request<admin::v1::AttachSnapshotRequest>("source@base");
+  attachment.set_host("host1");
+  require_success(run_command(&Manager::attach_snapshot, attachment).get_status());
+  apply_command(&Manager::detach_volume, "source");
+  simulator.run_for(10s);
+  cluster->crash_node(cluster->get_node("host1"), CrashMode::kProcessKill);
+  for (SimulatedNode* node : nodes) {
+    cluster->crash_node(*node, CrashMode::kProcessKill);
+  }
+  for (std::size_t index = 0; index < old_images.size(); ++index) {
+    nodes[index]->devices[0]->restore_snapshot(old_images[index]);
+    cluster->start_node(*nodes[index]);
+  }
+  cluster->start_node(cluster->get_node("host1"));
+  simulator.run_for(5s);
+
+  ASSERT_NE(guests["source@base"], nullptr);
+  Future<Result<int>> read = guests["source@base"]->read_blocks({0, 8});
+  simulator.run_for(5s);
+  ASSERT_FALSE(read.is_ready()) << read.get_value().get_status().get_message();
+  cluster->start_node(*nodes[2]);
+  EXPECT_EQ(*simulator.run_until_ready(read, 20s), 1);
+}
+
 TEST_F(UnusableRootGroupTest, NewVolumesAvoidAGroupThatHasJustBecomeSilent) {
   options.storage_count = 9;
   start_cluster();

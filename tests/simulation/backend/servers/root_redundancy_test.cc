@@ -90,6 +90,26 @@ TEST_F(RootRedundancyTest, OldImageReplacesItsUnitsOfAnotherIndex) {
   EXPECT_GT(get_probe_counter("repair.unit_of_other_index_replaced"), replaced_count);
 }
 
+TEST_F(RootRedundancyTest, HostWithAnOldTableOnSlowLinksFindsMovedUnits) {
+  start_cluster({.server_count = 6});
+  write_blocks({0, 1}, 7);
+  cluster_->get_fabric().set_isolated("host0", true);
+  std::vector<std::size_t> indexes;
+  for (std::size_t index = 0; index < 6; ++index) {
+    if (!find_stamp(index, 7).empty()) {
+      indexes.push_back(index);
+      get_server(index).record.set_is_draining(true);
+    }
+  }
+  ASSERT_EQ(indexes.size(), 3U);
+  const auto is_drained = [this](std::size_t index) { return count_groups(index) == 0; };
+  ASSERT_TRUE(poll_until([&] { return std::ranges::all_of(indexes, is_drained); }, 120s));
+  stop_manager();
+  cluster_->get_fabric().set_extra_latency("host0", 600ms);
+  cluster_->get_fabric().heal_partitions();
+  EXPECT_THAT(finish_read(start_read({0, 1}), 60s), ElementsAre(7));
+}
+
 TEST_F(RootRedundancyTest, CommitsContinueWithoutManagersAndOneKilledServer) {
   start_three_servers();
   stop_manager();
