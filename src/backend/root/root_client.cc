@@ -19,31 +19,16 @@ using Responses = RootResponses;
 
 constexpr Duration kRollbackRetryDelay = 2 * kRootRefreshInterval;
 constexpr Duration kRollbackWarningInterval = 30s;
-// While no manager can evict a silent member, a commit waits this long for it. Each following
-// commit waits only for the second delay, until the member has answered one.
-constexpr Duration kFirstSkipDelay = 750ms;
-constexpr Duration kRepeatedSkipDelay = 20ms;
-// A manager that answers may still evict nobody, as when many links are broken. A commit then waits
-// this long, and again after kSkipDuration, so that the manager keeps getting reports.
-constexpr Duration kMaxEvictionWait = 5s;
-constexpr Duration kSkipDuration = 15s;
+// A reader of a snapshot waits this long for all members before it takes the root of any one.
+constexpr Duration kAllMembersTimeout = 20ms;
 
-// Every authoritative replica has each completed commit that skipped no member, so the lowest of
-// their roots is new enough unless a replica has stored a later partial commit.
+// Every authoritative replica has each completed commit, so the lowest of their roots is new
+// enough. `responses` has an authoritative one.
 const proto::RootSlot& choose_current_slot(const RootResponses& responses) {
-  RootVersion min_version{kTombstoneEpoch, UINT64_MAX};
-  RootVersion partial_version;
-  for (const proto::RootSlotResponse& response : responses) {
-    partial_version = std::max(partial_version, get_partial_version(response.slot()));
-    if (response.is_authoritative()) {
-      min_version = std::min(min_version, get_response_version(response));
-    }
-  }
-  min_version = std::max(min_version, partial_version);
   return std::ranges::min_element(responses, {},
-                                  [min_version](const auto& response) {
-                                    const RootVersion version = get_response_version(response);
-                                    return std::pair(version < min_version, version);
+                                  [](const auto& response) {
+                                    return std::pair(!response.is_authoritative(),
+                                                     get_response_version(response));
                                   })
       ->slot();
 }
@@ -89,7 +74,6 @@ class ReplicatedRootRegister final : public RootRegister {
         root->set_acknowledged_sequence(std::max(root->acknowledged_sequence(), trim_sequence));
       }
       CO_RETURN_IF_ERROR(check_requirement(*root, requirement));
-      CO_RETURN_IF_ERROR(check_unmerged_members(requirement));
       // An earlier write-back may be on an evicted replica, so its version is not used again.
       commit_number_ = std::max(root->commit_number(), commit_number_ + 1);
       const RootVersion adopted_version = get_root_version(*root);
@@ -148,10 +132,10 @@ class ReplicatedRootRegister final : public RootRegister {
     Future<Result<proto::Root>> newer;
     if (!query.needs_current_root) {
       // In a working group all members answer first, so the reader sends one round of requests.
-      Future<> timer = caller_.loop.sleep_for(has_silent_member_ ? 0ms : kRepeatedSkipDelay);
+      Future<> timer = caller_.loop.sleep_for(has_silent_member_ ? 0ms : kAllMembersTimeout);
       co_await wait_for_any(current, timer);
       if (!current.is_ready()) {
-        request.mutable_replica()->set_is_partial(true);
+        request.set_accepts_older_version(true);
         newer = find_newer_root(request, query.known_version);
       }
     }
@@ -164,7 +148,7 @@ class ReplicatedRootRegister final : public RootRegister {
 
   Future<> renew_pin(std::uint64_t pin_id) override {
     proto::ReadRootRequest request = make_read(pin_id);
-    request.mutable_replica()->set_is_partial(true);
+    request.set_accepts_older_version(true);
     const proto::StripeGroup group = co_await wait_for_group();
     RootRound round(caller_, group, request);
     co_await wait_for_any(round.get_result());
@@ -176,7 +160,7 @@ class ReplicatedRootRegister final : public RootRegister {
       co_await caller_.loop.sleep_for(kRootRefreshInterval);
       proto::ReadRootRequest request = make_read(/*pin_id=*/0);
       const proto::StripeGroup group = co_await wait_for_group();
-      const Result<Responses> responses = co_await call_version_or_quorum(group, request);
+      const Result<Responses> responses = co_await call_version(group, request);
       if (!responses.is_ok()) {
         co_return;  // The lease has ended, so its deletions fail too.
       }
@@ -205,11 +189,9 @@ class ReplicatedRootRegister final : public RootRegister {
       CO_RETURN_IF_ERROR(responses);
       const proto::RootSlot& slot = choose_current_slot(*responses);
       const proto::StripeGroup& group = *caller_.groups.find_group(group_id_);
-      may_be_rolled_back_ = may_lack_commits(group) ||
-                            !list_replicas(group, {proto::GroupMember::EVICTED}).empty() ||
+      may_be_rolled_back_ = !list_replicas(group, {proto::GroupMember::EVICTED}).empty() ||
                             std::ranges::any_of(*responses, &proto::RootSlotResponse::is_merging);
-      const bool is_outdated = !has_root(slot) || get_root_version(slot) < known_version ||
-                               (get_root_version(slot) == known_version && may_lack_commits(group));
+      const bool is_outdated = !has_root(slot) || get_root_version(slot) < known_version;
       if (!is_outdated ||
           !(has_absent_member(group) ||
             std::ranges::any_of(*responses, &proto::RootSlotResponse::is_merging))) {
@@ -289,19 +271,6 @@ class ReplicatedRootRegister final : public RootRegister {
     return {};
   }
 
-  // A write-back would supersede a commit that only the absent members and the log know of.
-  Status check_unmerged_members(const RootRequirement& requirement) const {
-    if (requirement.has_latest_anchor || !may_lack_commits(*caller_.groups.find_group(group_id_))) {
-      return {};
-    }
-    COUNT_PROBE("stripe_root.unanchored_acquisition_refused");
-    return make_error(ErrorCode::kRefused,
-                      "volume_id={}: root group_id={:x} has lost two drives at once, and only they "
-                      "or the volume's log can show that the root is current; return one of them, "
-                      "or run `twinblk node remove` or `twinblk drive remove` for them",
-                      volume_id_, group_id_);
-  }
-
   proto::ReadRootRequest make_read(std::uint64_t pin_id) const {
     proto::ReadRootRequest request;
     request.set_volume_id(to_integer(volume_id_));
@@ -343,7 +312,7 @@ class ReplicatedRootRegister final : public RootRegister {
         const Status status = co_await commit_check_();
         CO_RETURN_IF_ERROR(status);
       }
-      Result<Responses> responses = co_await call_version_or_quorum(group, conditional);
+      Result<Responses> responses = co_await call_version(group, conditional);
       CO_RETURN_IF_ERROR(responses);
       if (responses->empty()) {
         continue;
@@ -357,7 +326,7 @@ class ReplicatedRootRegister final : public RootRegister {
         co_return false;
       }
       if (lacking_count != 0) {
-        responses = co_await call_version_or_quorum(group, request);
+        responses = co_await call_version(group, request);
         CO_RETURN_IF_ERROR(responses);
       }
       if (!responses->empty()) {
@@ -419,58 +388,6 @@ class ReplicatedRootRegister final : public RootRegister {
     co_return Responses();
   }
 
-  // Like call_version(). But while no manager evicts a silent member, the
-  // responses of authoritative members in two racks suffice for the holder of the root.
-  template <typename Request>
-  Future<Result<Responses>> call_version_or_quorum(const proto::StripeGroup& group,
-                                                   Request request) {
-    const TimePoint start_time = caller_.loop.get_time();
-    is_skipping_ &= !caller_.groups.is_manager_available() || start_time < skip_end_time_;
-    Future<Result<Responses>> complete;
-    if (!is_skipping_) {
-      complete = call_version(group, request);
-      for (Duration delay = kFirstSkipDelay; !is_skipping_; delay = kRootRefreshInterval) {
-        Future<> timer = caller_.loop.sleep_for(delay);
-        co_await wait_for_any(complete, timer);
-        if (complete.is_ready()) {
-          co_return complete.take_value();
-        }
-        const bool is_overdue = caller_.loop.get_time() >= start_time + kMaxEvictionWait;
-        skip_end_time_ = is_overdue ? caller_.loop.get_time() + kSkipDuration : start_time;
-        is_skipping_ = is_acquired_ && (is_overdue || !caller_.groups.is_manager_available());
-      }
-    }
-    request.mutable_replica()->set_is_partial(true);
-    Future<Result<Responses>> partial = call_quorum(group, request);
-    co_await wait_for_any(complete, partial);
-    co_return complete.is_ready() ? complete.take_value() : partial.take_value();
-  }
-
-  template <typename Request>
-  Future<Result<Responses>> call_quorum(const proto::StripeGroup& group, Request request) {
-    caller_.groups.request_refresh();
-    if (!is_usable_version(group)) {
-      co_return Responses();
-    }
-    RootRound round(caller_, group, request);
-    Future<Result<Responses>>& result = round.get_result();
-    while (!result.is_ready() && !round.has_commit_quorum()) {
-      Future<> response = round.wait_for_response();
-      co_await wait_for_any(result, response);
-    }
-    Future<> timer = caller_.loop.sleep_for(kRepeatedSkipDelay);
-    co_await wait_for_any(result, timer);
-    if (!result.is_ready()) {
-      COUNT_PROBE("stripe_root.silent_member_skipped");
-      co_return round.get_responses();
-    }
-    is_skipping_ = false;
-    if (result.get_value().is_ok() && !round.has_commit_quorum()) {
-      co_return Responses();
-    }
-    co_return result.take_value();
-  }
-
   template <typename Request>
   Future<Result<Responses>> call_group(Request request) {
     while (true) {
@@ -491,10 +408,8 @@ class ReplicatedRootRegister final : public RootRegister {
   std::uint64_t commit_number_ = 0;
   std::vector<proto::RootReplicaAddress> predecessor_replicas_;
   bool is_acquired_ = false;
-  bool is_skipping_ = false;        // The latest commit has completed without some member.
-  bool has_silent_member_ = false;  // The latest read_snapshot_root() has, too.
+  bool has_silent_member_ = false;  // The latest read_snapshot_root() did not wait for some member.
   bool may_be_rolled_back_ = false;
-  TimePoint skip_end_time_;
   RootVersion unpinned_version_;  // No reader pins an earlier root.
 };
 

@@ -18,24 +18,15 @@ struct Member {
   RootMemberObservation observation;
   // By a report about the group's current version and this session.
   bool is_caught_up = false;
-  bool is_unmerged = false;  // See proto::GroupMember.
-  bool is_needed = false;    // It rejoins although it is suspended.
 
   std::string_view get_rack() const { return observation.rack; }
-  bool is_active() const { return is_in_sync() || state == proto::GroupMember::JOINING; }
   bool is_in_sync() const { return state == proto::GroupMember::IN_SYNC; }
   bool is_outgoing() const { return state == proto::GroupMember::OUTGOING; }
   bool is_running() const { return observation.session_id != 0 && !observation.is_suspended; }
   bool is_kept() const { return !is_outgoing() && !observation.needs_replacement; }
   bool is_authoritative() const { return is_in_sync() && is_running() && is_caught_up; }
   // It has every root that an active member has.
-  bool has_all_roots() const {
-    return is_caught_up && !observation.is_merging && !observation.has_partial_commit;
-  }
-  void leave_group(State next_state) {
-    is_unmerged |= is_active();
-    state = next_state;
-  }
+  bool has_all_roots() const { return is_caught_up && !observation.is_merging; }
 };
 using Members = std::vector<Member>;
 
@@ -56,8 +47,7 @@ Members observe_members(const proto::StripeGroup& group,
     const RootMemberObservation observation = observe_drive(DriveId{member.drive_id()});
     members.push_back({DriveId{member.drive_id()}, member.state(), member.session_id(), observation,
                        observation.is_caught_up && observation.group_version == group.version() &&
-                           observation.session_id == member.session_id(),
-                       member.is_unmerged()});
+                           observation.session_id == member.session_id()});
   }
   return members;
 }
@@ -69,35 +59,6 @@ void store_members(const Members& members, proto::StripeGroup& group) {
     stored.set_drive_id(to_integer(member.drive_id));
     stored.set_state(member.state);
     stored.set_session_id(member.session_id);
-    stored.set_is_unmerged(member.is_unmerged);
-  }
-}
-
-// Each completed commit is on two members. So while only one has left unmerged, the other is
-// active, and the commit is on two again once two have merged it. A destroyed drive has nothing to
-// merge.
-void clear_unmerged_members(Members& members) {
-  const bool are_merged = count_racks(members, [](const Member& member) {
-                            return member.is_active() && member.has_all_roots();
-                          }) >= kMinInSyncRootReplicaCount;
-  const bool are_destroyed = std::ranges::all_of(members, [](const Member& member) {
-    return !member.is_unmerged || member.observation.is_replaced;
-  });
-  if (are_destroyed || (are_merged && std::ranges::count_if(members, &Member::is_unmerged) == 1)) {
-    for (Member& member : members) {
-      member.is_unmerged = false;
-    }
-  }
-}
-
-// A drive that answers the manager may be suspended for one host's broken link. If the in-sync
-// members do not suffice either, it lets the other hosts commit, each on the members that it
-// reaches.
-void mark_needed_members(Members& members) {
-  const bool is_blocked = count_running_racks(members) < kMinInSyncRootReplicaCount;
-  for (Member& member : members) {
-    member.is_needed = is_blocked && member.observation.session_id != 0 && !member.is_in_sync() &&
-                       member.is_kept();
   }
 }
 
@@ -105,7 +66,7 @@ void mark_needed_members(Members& members) {
 // stays down as one of the last two.
 void admit_members(Members& members) {
   for (Member& member : members) {
-    if (!member.is_running() && !member.is_needed) {
+    if (!member.is_running()) {
       continue;
     }
     member.session_id = member.observation.session_id;
@@ -114,7 +75,6 @@ void admit_members(Members& members) {
     } else if (member.state == proto::GroupMember::EVICTED && !member.observation.is_abandoned) {
       member.state = proto::GroupMember::JOINING;
       member.is_caught_up = false;
-      member.is_unmerged = false;
     }
   }
 }
@@ -129,9 +89,9 @@ void evict_members(Members& members) {
                            (member.observation.is_abandoned && !member.is_running());
     const bool is_destroyed = member.observation.is_abandoned || member.observation.is_replaced;
     const auto required_count = is_destroyed ? 1 : kMinInSyncRootReplicaCount;
-    if (is_failed && ((member.state == proto::GroupMember::JOINING && !member.is_needed) ||
+    if (is_failed && (member.state == proto::GroupMember::JOINING ||
                       (member.is_in_sync() && running_count >= required_count))) {
-      member.leave_group(proto::GroupMember::EVICTED);
+      member.state = proto::GroupMember::EVICTED;
     }
   }
 }
@@ -151,7 +111,7 @@ void retire_members(Members& members) {
       const int rack_count = count_racks(retained, is_usable);
       if (rack_count < std::ssize(retained) || rack_count > kRootReplicaCount) {
         retained.pop_back();
-        member.leave_group(proto::GroupMember::OUTGOING);
+        member.state = proto::GroupMember::OUTGOING;
       }
     }
   }
@@ -222,13 +182,6 @@ std::optional<proto::StripeGroup> plan_root_group(const proto::StripeGroup& grou
       })) {
     return std::nullopt;
   }
-  clear_unmerged_members(members);
-  // Under a new version, the members that a partial commit has skipped merge the others.
-  const bool needs_merge = std::ranges::any_of(members, [&group](const Member& member) {
-    return member.is_active() && member.observation.has_partial_commit &&
-           member.observation.group_version == group.version();
-  });
-  mark_needed_members(members);
   admit_members(members);
   evict_members(members);
   retire_members(members);
@@ -236,7 +189,7 @@ std::optional<proto::StripeGroup> plan_root_group(const proto::StripeGroup& grou
   add_replacement(members, environment);
   proto::StripeGroup next = group;
   store_members(members, next);
-  if (!needs_merge && next.SerializeAsString() == group.SerializeAsString()) {
+  if (next.SerializeAsString() == group.SerializeAsString()) {
     return std::nullopt;
   }
   next.set_version(group.version() + 1);

@@ -32,7 +32,6 @@ struct RootMemberObservation {
   bool is_replaced = false;
   // From the GroupStatus too.
   bool is_merging = false;
-  bool has_partial_commit = false;
   std::string_view rack;  // Empty if it is not known.
 };
 

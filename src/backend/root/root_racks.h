@@ -3,7 +3,6 @@
 // The rule by which the replicas of a root may commit, be evicted and count as healthy. It counts
 // racks, not members: during a replacement, two members may share a rack or a server.
 
-#include <algorithm>
 #include <functional>
 #include <set>
 #include <string_view>
@@ -53,13 +52,6 @@ int count_in_sync_racks(const proto::StripeGroup& group, const Drives& drives,
 template <typename Drives>
 bool can_commit_roots(const proto::StripeGroup& group, const Drives& drives) {
   return count_in_sync_racks(group, drives, [](const proto::GroupMember&) { return true; }) >=
-         kMinInSyncRootReplicaCount;
-}
-
-// True if a completed commit may be on none of the group's active members. Such a commit skipped a
-// member, and is on two others that have both left before they were merged.
-inline bool may_lack_commits(const proto::StripeGroup& group) {
-  return std::ranges::count_if(group.members(), &proto::GroupMember::is_unmerged) >=
          kMinInSyncRootReplicaCount;
 }
 

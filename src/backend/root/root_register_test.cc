@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "backend/root/replica_calls.h"
 #include "backend/root/deleted_volumes.h"
+#include "backend/root/replica_calls.h"
 #include "backend/root/root_replica.h"
 #include "backend/root/root_slot.h"
 #include "backend/root/test_cluster.h"
@@ -169,13 +169,10 @@ TEST_F(RootRegisterTest, RestartedReplicaWaitsForNewGroupVersion) {
   table.is_manager_running = false;
   ASSERT_EQ(commit_sequence(10), ErrorCode::kOk);
   restart_server(0, empty_records_);
-  ASSERT_EQ(commit_sequence(11), ErrorCode::kOk);
-  EXPECT_EQ(get_root_version(get_slot(0)), kCreatedRootVersion);
-  EXPECT_THAT(host_.groups.slow_drive_ids, ::testing::ElementsAre(DriveId{1}));
-  restart_server(1, get_records(1));
-  Future<Result<proto::Root>> commit = start_commit(12);
+  Future<Result<proto::Root>> commit = start_commit(11);
   simulator.run_for(seconds(5));
   EXPECT_FALSE(commit.is_ready());
+  EXPECT_THAT(host_.groups.slow_drive_ids, ::testing::ElementsAre(DriveId{1}));
   table.is_manager_running = true;
   EXPECT_TRUE(run(std::move(commit)).is_ok());
 }

@@ -76,7 +76,6 @@ void RootReplica::apply_group(const proto::StripeGroup& group) {
   }
   is_merging_ =
       get_state() == proto::GroupMember::IN_SYNC || get_state() == proto::GroupMember::JOINING;
-  has_partial_commit_ = false;
   version_task_ = {};
   version_task_ = follow_version();
 }
@@ -92,7 +91,6 @@ void RootReplica::describe_replica(proto::DriveStatus& status) const {
   entry.set_is_caught_up(persisted_version_ == group_.version() &&
                          caught_up_session_id_ == drive_.get_session_id());
   entry.set_is_merging(is_merging_);
-  entry.set_has_partial_commit(has_partial_commit_);
   const TimePoint now = caller_.loop.get_time();
   for (const auto& [volume_id, refusals] : refusals_) {
     if (now < refusals.last_time + kRefusalLifetime &&
@@ -130,8 +128,7 @@ Status RootReplica::admit_request(const proto::RootReplicaAddress& address) cons
     return make_error(ErrorCode::kConflict, "root group_id={:x} has version={}, not {}", group_id_,
                       group_.version(), address.group_version());
   }
-  // Only the caller may have obtained the newer version before the managers failed.
-  if ((address.group_version() > group_.version() && !address.is_partial()) ||
+  if (address.group_version() > group_.version() ||
       (get_state() != proto::GroupMember::IN_SYNC && get_state() != proto::GroupMember::JOINING)) {
     caller_.groups.request_refresh();
     return make_error(ErrorCode::kUnavailable,
@@ -161,7 +158,6 @@ Future<Result<proto::RootSlotResponse>> RootReplica::update_root(proto::UpdateRo
   } else {
     refusals_.erase(request.volume_id());
   }
-  has_partial_commit_ |= request.replica().is_partial();
   // A repetition is written again, because the first write may be unsynced or may have failed.
   SlotList slots;
   *slots.Add() = response->slot();
@@ -188,7 +184,12 @@ Future<Status> RootReplica::merge_roots(proto::MergeRootsRequest request) {
 }
 
 Result<proto::RootSlotResponse> RootReplica::read_root(const proto::ReadRootRequest& request) {
-  RETURN_IF_ERROR(admit_request(request.replica()));
+  proto::RootReplicaAddress address = request.replica();
+  // Only the caller may have obtained the newer version before the managers failed.
+  if (request.accepts_older_version()) {
+    address.set_group_version(std::min(address.group_version(), group_.version()));
+  }
+  RETURN_IF_ERROR(admit_request(address));
   if (request.volume_id() == 0) {
     return make_error(ErrorCode::kInvalidArgument, "volume_id=0 has no root");
   }
@@ -339,8 +340,8 @@ Future<> RootReplica::catch_up() {
   COUNT_PROBE("stripe_root.caught_up");
 }
 
-// A member that returns has the only current roots if all others were rolled back meanwhile, and
-// one that a partial commit skipped lacks a root. Either changes the group's version.
+// A member that returns has the only current roots if all others were rolled back meanwhile.
+// Each return changes the group's version.
 Future<> RootReplica::merge_active_members() {
   std::vector<Future<bool>> merges;
   for (const proto::RootReplicaAddress& source :

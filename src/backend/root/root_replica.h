@@ -83,8 +83,7 @@ class RootReplica {
   std::uint64_t persisted_version_ = 0;
   // The session in which it caught up, or for a former member, handed its slots over.
   std::uint64_t caught_up_session_id_ = 0;
-  bool is_merging_ = false;          // It has not merged all active members under this version.
-  bool has_partial_commit_ = false;  // It has stored one under this version.
+  bool is_merging_ = false;  // It has not merged all active members under this version.
   PinTable pins_;
   std::map<std::uint64_t, proto::RootSlot> slots_;  // By volume id, with the unsynced updates.
   std::map<std::uint64_t, Refusals> refusals_;      // By volume id.

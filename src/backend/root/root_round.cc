@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "backend/root/root_racks.h"
 #include "backend/root/root_slot.h"
 #include "base/probe.h"
 
@@ -53,12 +52,6 @@ RootRound::RootRound(ReplicaCaller caller, const proto::StripeGroup& group,
   start_calls(request);
 }
 
-bool RootRound::has_commit_quorum() const {
-  return count_in_sync_racks(group_, caller_.groups, [this](const proto::GroupMember& member) {
-           return std::ranges::count(authoritative_ids_, DriveId{member.drive_id()}) > 0;
-         }) >= kMinInSyncRootReplicaCount;
-}
-
 template <typename Request>
 void RootRound::start_calls(Request request) {
   const std::vector<proto::RootReplicaAddress> replicas =
@@ -66,10 +59,8 @@ void RootRound::start_calls(Request request) {
   for (const proto::RootReplicaAddress& replica : replicas) {
     last_errors_[DriveId{replica.drive_id()}] = ErrorCode::kOk;
   }
-  const bool is_partial = request.replica().is_partial();
   for (const proto::RootReplicaAddress& replica : replicas) {
     *request.mutable_replica() = replica;
-    request.mutable_replica()->set_is_partial(is_partial);
     tasks_.add_task(repeat_call(request));
   }
   witness_id_ = DriveId{replicas[caller_.loop.generate_random() % replicas.size()].drive_id()};
@@ -94,9 +85,6 @@ Future<> RootRound::repeat_call(Request request) {
       co_return;
     }
     if (status.is_ok()) {
-      if (response->is_authoritative()) {
-        authoritative_ids_.push_back(drive_id);
-      }
       responses_.push_back(*std::move(response));
       response_arrived_.notify_all();
       last_errors_.erase(drive_id);

@@ -19,7 +19,7 @@ inline RootVersion get_response_version(const proto::RootSlotResponse& response)
 }
 
 // One request to every in-sync and joining member of one version of a group, repeated until that
-// member answers. The group has such a member. Of the request's address, only is_partial is kept.
+// member answers. The group has such a member.
 class RootRound {
  public:
   RootRound(ReplicaCaller caller, const proto::StripeGroup& group,
@@ -34,8 +34,6 @@ class RootRound {
   // Those that have arrived.
   const RootResponses& get_responses() const { return responses_; }
   Future<> wait_for_response() { return response_arrived_.wait(); }
-  // True if authoritative members in enough racks for a commit have answered.
-  bool has_commit_quorum() const;
 
  private:
   template <typename Request>
@@ -48,7 +46,6 @@ class RootRound {
   ReplicaCaller caller_;
   const proto::StripeGroup group_;
   std::map<DriveId, ErrorCode> last_errors_;  // Of the members that have not answered.
-  std::vector<DriveId> authoritative_ids_;    // Of those that have.
   DriveId witness_id_{};                      // The member that is most likely to answer a ping.
   Duration response_latency_{};               // Of the latest response.
   RootResponses responses_;

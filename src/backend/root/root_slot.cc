@@ -8,7 +8,7 @@ namespace twinblk::stripe {
 Status validate_slot(const proto::RootSlot& slot) {
   if (slot.volume_id() == 0 || slot.root_epoch() > slot.fence_epoch() ||
       has_root(slot) == slot.root().empty() || (!has_root(slot) && slot.root_epoch() != 0) ||
-      slot.root().size() > kMaxRootBytes || get_partial_version(slot) > get_root_version(slot)) {
+      slot.root().size() > kMaxRootBytes) {
     return make_error(ErrorCode::kCorruption,
                       "invalid root slot: volume_id={} fence_epoch={} root_epoch={} "
                       "root_commit_number={} root_bytes={} (at most {})",
@@ -33,10 +33,6 @@ void merge_slot(proto::RootSlot& slot, const proto::RootSlot& other) {
     slot.set_root_commit_number(other.root_commit_number());
     slot.set_root(other.root());
   }
-  if (get_partial_version(other) > get_partial_version(slot)) {
-    slot.set_partial_epoch(other.partial_epoch());
-    slot.set_partial_commit_number(other.partial_commit_number());
-  }
 }
 
 Status apply_update(proto::RootSlot& slot, const proto::UpdateRootRequest& request) {
@@ -47,10 +43,6 @@ Status apply_update(proto::RootSlot& slot, const proto::UpdateRootRequest& reque
   update.set_root_epoch(request.commit_number() != 0 ? request.lease_epoch() : 0);
   update.set_root_commit_number(request.commit_number());
   update.set_root(request.root());
-  if (request.replica().is_partial()) {
-    update.set_partial_epoch(update.root_epoch());
-    update.set_partial_commit_number(update.root_commit_number());
-  }
   if (const Status status = validate_slot(update); !status.is_ok()) {
     return {ErrorCode::kInvalidArgument, std::string(status.get_message())};
   }

@@ -23,9 +23,6 @@ inline constexpr WriterId kTombstoneWriterId{1};
 inline RootVersion get_root_version(const proto::RootSlot& slot) {
   return {Epoch{slot.root_epoch()}, slot.root_commit_number()};
 }
-inline RootVersion get_partial_version(const proto::RootSlot& slot) {
-  return {Epoch{slot.partial_epoch()}, slot.partial_commit_number()};
-}
 inline bool has_root(const proto::RootSlot& slot) { return slot.root_commit_number() != 0; }
 inline bool has_fence(const proto::RootSlot& slot, const proto::UpdateRootRequest& request) {
   return slot.fence_epoch() == request.lease_epoch() &&

@@ -41,7 +41,6 @@ class PollingDirectory final : public GroupDirectory {
   void request_refresh_from(DriveId /*drive_id*/) override {}
   Future<> wait_for_change() override { return changed_.wait(); }
   void report_slow_drive(DriveId drive_id) override { slow_drive_ids.insert(drive_id); }
-  bool is_manager_available() const override { return is_manager_available_; }
   const proto::StripeGroup* find_group(GroupId group_id) const override {
     return group_id == GroupId{copy_.group.id()} ? &copy_.group : nullptr;
   }
@@ -78,8 +77,8 @@ class PollingDirectory final : public GroupDirectory {
                       const RootTable& table) {
     while (true) {
       co_await loop.sleep_for(milliseconds(1 + (loop.generate_random() % 200)));
-      is_manager_available_ = table.is_manager_running && fabric.is_reachable(name, "manager");
-      if (is_manager_available_ && table.group.version() != copy_.group.version()) {
+      if (table.is_manager_running && fabric.is_reachable(name, "manager") &&
+          table.group.version() != copy_.group.version()) {
         copy_ = table;
         changed_.notify_all();
       }
@@ -87,7 +86,6 @@ class PollingDirectory final : public GroupDirectory {
   }
 
   RootTable copy_;
-  bool is_manager_available_ = true;
   std::vector<GroupId> unit_group_ids_;
   Condition changed_;
   Future<> task_;
@@ -211,7 +209,6 @@ class RootCluster {
         observation.group_version = group.version();
         observation.is_caught_up = group.is_caught_up();
         observation.is_merging = group.is_merging();
-        observation.has_partial_commit = group.has_partial_commit();
       }
       answer_times_[drive_id] = simulator.get_elapsed_time();
     }

@@ -48,7 +48,6 @@ RootMemberObservation DriveView::observe_root_replica(const proto::StripeGroup& 
           .is_abandoned = report == nullptr && (record.is_abandoned() || is_removed()),
           .is_replaced = is_replaced,
           .is_merging = status.is_merging(),
-          .has_partial_commit = status.has_partial_commit(),
           .rack = record.rack()};
 }
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "backend/root/root_client.h"
-#include "backend/root/root_racks.h"
 #include "backend/volume/map_loader.h"
 #include "base/probe.h"
 #include "manager/images/clone_creation.h"
@@ -100,14 +99,9 @@ struct SourceState {
   bool needs_full_copy = false;
 };
 
-// B5: no lease holder acquires a root below its anchor, nor without the log one that may lack a
-// commit.
-bool is_root_outdated(ManagerContext& context, const proto::VolumeRecord& source,
-                      const proto::Root& root, bool is_refused) {
-  const proto::StripeGroup* group =
-      context.volume_roots->get_groups().find_group(stripe::GroupId{source.root_group_id()});
-  return !stripe::get_root_version(root).satisfies_anchor(decode_root_anchor(source)) ||
-         (is_refused && group != nullptr && stripe::may_lack_commits(*group));
+// B5: no lease holder acquires a root below its anchor.
+bool is_root_outdated(const proto::VolumeRecord& source, const proto::Root& root) {
+  return !stripe::get_root_version(root).satisfies_anchor(decode_root_anchor(source));
 }
 
 Future<Status> destage_intact_log(Operation& operation, const proto::VolumeRecord& source,
@@ -150,7 +144,7 @@ Future<Result<SourceState>> prepare_source(Operation& operation,
   }
   CO_RETURN_IF_ERROR(root);
   SourceState state{.root = *root};
-  if (is_root_outdated(operation.context, source, *root, health.is_refused)) {
+  if (is_root_outdated(source, *root)) {
     state.needs_full_copy = true;
     co_return std::move(state);
   }

@@ -19,7 +19,7 @@ constexpr Index kMaxReplicaCount = 4;
 constexpr Index kInitialMembers = 0b111;
 constexpr Index kTombstoneEpoch = 0xFE;  // Its writer has the same id.
 constexpr Index kMaxHolderCount = 3;
-constexpr Index kMaxVersionCount = 13;
+constexpr Index kMaxVersionCount = 12;
 constexpr Index kNoWriter = 0xFF;
 // A holder's steps. Each from kWriteBack on writes one root.
 constexpr Index kFence = 0;
@@ -54,13 +54,11 @@ struct Replica {
   Index merged_mask = 0;
   bool is_caught_up = true;
   bool has_old_disk = false;
-  bool has_partial_commit = false;  // Under `version`.
 };
 
 struct Group {
   Index in_sync_mask = 0;
   Index joining_mask = 0;
-  Index unmerged_mask = 0;  // Of former members.
 
   Index get_active_mask() const { return in_sync_mask | joining_mask; }
 };
@@ -70,7 +68,7 @@ struct Holder {
   Index step = kFence;
   Index version = 0;
   Index acknowledged_mask = 0;
-  Index authoritative_mask = 0;  // Without partial commits, only whether there is one.
+  bool has_authoritative_acknowledgement = false;
   Index adopted_root = kInitialRoot;
   Index last_allowed_step =
       kStepCount;  // The one in progress when the tombstone's fence completed.
@@ -97,6 +95,7 @@ struct State {
   std::array<Group, kMaxVersionCount> groups;
   Transfer transfer;
   TombstoneFence tombstone;
+  Index padding = 0;
   Index version = 0;
   Index anchor = kInitialRoot;
   Index fault_count = 0;
@@ -141,7 +140,6 @@ class Search {
       }
       expand_faults(state);
       expand_tombstone(state);
-      forget_unmerged_replica(state);
       finish_transfer(state);
       if (is_finished(state, holder_count_ - 1)) {
         ++result_.finished_state_count;
@@ -180,8 +178,7 @@ class Search {
       const Replica& replica = state.replicas[index];
       const bool has_merged = (active_mask & ~replica.merged_mask) == 1 << index;
       if (replica.version == state.version && replica.is_caught_up &&
-          (has_merged || !has_rule(Rule::kHealthNeedsMerges)) &&
-          (!replica.has_partial_commit || !has_rule(Rule::kHealthNeedsFullCommits))) {
+          (has_merged || !has_rule(Rule::kHealthNeedsMerges))) {
         set_bit(merged_mask, index);
       }
     }
@@ -288,7 +285,6 @@ class Search {
     if (replica.version < version) {
       replica.version = version;
       replica.merged_mask = 0;
-      replica.has_partial_commit = false;
       replica.is_caught_up &= has_bit(state.groups[version].in_sync_mask, index);
       if (state.transfer.target == index) {
         state.transfer = {};
@@ -314,7 +310,7 @@ class Search {
     holder.version = state.version;
     if (has_rule(Rule::kCountAcknowledgementsInOneVersion)) {
       holder.acknowledged_mask = 0;
-      holder.authoritative_mask = 0;
+      holder.has_authoritative_acknowledgement = false;
       holder.adopted_root = holder.step == kFence ? kInitialRoot : holder.adopted_root;
     }
   }
@@ -363,11 +359,6 @@ class Search {
            holder.step > get_step(root);
   }
 
-  // Only the first holder's commits are, which keeps the search small.
-  bool is_partial_commit(Index root) const {
-    return bounds_.has_partial_commits && get_writer(root) == 0;
-  }
-
   void deliver_request(State state, Index root, Index version, Index replica) {
     const Index writer = get_writer(root);
     const Index epoch = get_epoch(root);
@@ -388,13 +379,10 @@ class Search {
       slot.root =
           has_rule(Rule::kRefuseLowerRoots) ? choose_higher_root(state, slot.root, root) : root;
     }
-    state.replicas[replica].has_partial_commit |= is_partial_commit(root);
     Holder& holder = state.holders[writer];
     if (holder.step == get_step(root) && holder.version == version) {
       set_bit(holder.acknowledged_mask, replica);
-      if (is_authoritative(state, replica)) {
-        set_bit(holder.authoritative_mask, is_partial_commit(root) ? replica : 0);
-      }
+      holder.has_authoritative_acknowledgement |= is_authoritative(state, replica);
       if (is_fence) {
         holder.adopted_root = choose_higher_root(state, holder.adopted_root, slot.root);
       }
@@ -411,21 +399,14 @@ class Search {
         holder.step == kFence && !has_rule(Rule::kFenceEveryInSyncReplica)
             ? std::popcount(holder.acknowledged_mask) >= 2
             : (get_recipients(state, holder.step, holder.version) & ~holder.acknowledged_mask) == 0;
-    const bool has_two_racks =
-        is_partial_commit(make_root(index, holder.step)) && can_commit(holder.authoritative_mask);
-    if (!has_two_racks && (!has_quorum || holder.authoritative_mask == 0)) {
+    if (!has_quorum || !holder.has_authoritative_acknowledgement) {
       return;
     }
     const Action action{"holder {} completes step {}", index, holder.step};
     if (holder.step > holder.last_allowed_step) {
       report_violation("a holder uses a deleted volume", action);
     }
-    if (holder.step == kFence && bounds_.has_root_lease && index + 1 == holder_count_) {
-      if (std::popcount(state.groups[holder.version].unmerged_mask) >= 2 &&
-          has_rule(Rule::kRefuseAfterTwoDepartures)) {
-        return;
-      }
-    } else if (holder.step == kFence && has_rule(Rule::kCheckAnchor)) {
+    if (holder.step == kFence && has_rule(Rule::kCheckAnchor)) {
       const auto [epoch, commit_number] = get_root_version(state, holder.adopted_root);
       const auto [anchor_epoch, anchor_commit_number] = get_root_version(state, state.anchor);
       if (get_writer(state.anchor) < index &&
@@ -447,7 +428,7 @@ class Search {
     }
     ++holder.step;
     holder.acknowledged_mask = 0;
-    holder.authoritative_mask = 0;
+    holder.has_authoritative_acknowledgement = false;
     holder.version = is_finished(state, index) ? kMaxVersionCount : holder.version;
     add_state(state, action);
   }
@@ -510,15 +491,6 @@ class Search {
     }
   }
 
-  void forget_unmerged_replica(State state) {
-    const Index merged_mask = find_merged_replicas(state);
-    if (std::popcount(state.groups[state.version].unmerged_mask) == 1 &&
-        count_racks(merged_mask) >= (has_rule(Rule::kForgetAfterTwoMerges) ? 2 : 1)) {
-      add_version(state).unmerged_mask = 0;
-      add_state(state, {"the former member counts as merged"});
-    }
-  }
-
   Group& add_version(State& state) const {
     state.groups.at(state.version + 1U) = state.groups[state.version];
     ++state.version;
@@ -540,9 +512,7 @@ class Search {
         return;
       }
       State next = state;
-      Group& joined = add_version(next);
-      set_bit(joined.joining_mask, index);
-      joined.unmerged_mask &= others;
+      set_bit(add_version(next).joining_mask, index);
       add_state(next, {"replica {} starts to join", index});
       for (Index target = 0; target < replica_count_; ++target) {
         next = state;
@@ -596,9 +566,6 @@ class Search {
     }
     if (fault.kind == FaultKind::kEviction) {
       Group& group = add_version(state);
-      if (bounds_.has_root_lease) {
-        group.unmerged_mask |= static_cast<Index>(group.get_active_mask() & fault.replica_mask);
-      }
       group.in_sync_mask &= static_cast<Index>(~fault.replica_mask);
       group.joining_mask &= static_cast<Index>(~fault.replica_mask);
       if (can_commit(group.in_sync_mask) && is_fault_allowed(state)) {
@@ -689,9 +656,7 @@ class Search {
         state.groups[replica.version].in_sync_mask & ~replica.merged_mask & ~(1 << transfer.target);
     if (!replica.is_caught_up && (transfer.is_authoritative || unmerged_mask == 0 ||
                                   !has_rule(Rule::kMergeEveryUnverifiedReplica))) {
-      replica = {.slot = replica.slot,
-                 .version = replica.version,
-                 .has_partial_commit = replica.has_partial_commit};
+      replica = {.slot = replica.slot, .version = replica.version};
     }
     add_state(state, {"replica {} merges replica {}", transfer.target, transfer.source});
   }

@@ -28,11 +28,8 @@ enum class Rule : std::uint8_t {
   kMergeCancelsRivalFences,  // Instead of keeping the local one.
   kMergeEveryUnverifiedReplica,
   kKeepTwoReplicasInSync,
-  kCountRacks,                // Instead of replicas.
-  kHealthNeedsMerges,         // Of all active members, under the current version.
-  kHealthNeedsFullCommits,    // No member has stored a partial commit under that version.
-  kRefuseAfterTwoDepartures,  // A holder without the anchor waits for one of two unmerged members.
-  kForgetAfterTwoMerges,      // Instead of one, before a former member counts as merged.
+  kCountRacks,         // Instead of replicas.
+  kHealthNeedsMerges,  // Of all active members, under the current version.
   kRequirePredecessor,
   kCheckAnchor,
   kAnchorBeforeDeletion,
@@ -61,10 +58,8 @@ struct Bounds {
   // No evicted replica returns, and the later holders start after the last fault.
   bool is_sequential = false;
   bool has_deletions = false;
-  bool has_merges = false;  // Caught-up members merge the others too, and the health is checked.
-  bool has_partial_commits = false;  // A commit may complete on two racks.
-  bool has_root_lease = false;       // The last holder does not know the anchor.
-  bool has_tombstone = false;        // A manager may fence the root for good at any time.
+  bool has_merges = false;     // Caught-up members merge the others too, and the health is checked.
+  bool has_tombstone = false;  // A manager may fence the root for good at any time.
   // Otherwise only current requests arrive, and holders learn each group version at once.
   bool delays_requests = false;
   bool delays_catch_up = false;  // Otherwise reading a source and merging it are one step.
