@@ -1,39 +1,35 @@
-# Commits waited for a manager to evict a replica
+# Commits wait for a manager to evict a replica
 
 **Found by** an independent tester (a model; part: record), with `writes_wait_for_manager_after_storage_crash`. The earlier script
-`map_change_without_manager` had failed again since the stripe backend.
+`map_change_without_manager` has failed again since the stripe backend. **Open: a fix lost data, and was removed.**
 
-**Symptom.** With the managers and one storage node down, writes stopped once the dirty budget was full. They also stopped if only the host had
+**Symptom.** With the managers and one storage node down, writes stop once the dirty budget is full. They also stop if only the host has
 learned a root group's new version before the managers failed.
 
-**Cause.** A commit needed every active replica, under one version that all of them knew.
+**Cause.** A commit needs every active replica, under one version that all of them know.
 
-**Fix.** The holder of a root makes a partial commit on authoritative replicas in two racks, after 0.75 s without a manager or 5 s with one.
-Replicas with an older version accept it. Fences still need all members, so an old holder meets the fence on any two.
+## The removed fix
 
-A skipped member is stale although it is caught up. Three rules cover that:
+Commits 7a29f7e8 and b05b3ede let the holder of a root complete a *partial commit* on authoritative replicas in two racks, after 0.75 s without a
+manager or 5 s with one. Fences still needed all members. Both scripts passed.
 
-| Danger | Rule |
-|---|---|
-| The health is `ok` with two copies | A replica reports a partial commit, and the managers answer with a new version, under which all merge |
-| A read returns the skipped member's root | Slots carry the latest partial version, and no read returns less |
-| Both holders of the commit leave, and the group grows back from the skipped member | The anchor refuses that root. A root lease without the log's anchor is refused while two members have left unmerged |
+A skipped member is stale although it is caught up. Replicas therefore reported partial commits, the managers answered with a new version under which
+all merged, and no read returned less than the latest partial version.
 
-The last row is a real conflict. For the third replica and the managers, two dead replicas look like two that commit behind a partition. Either
-that side waits or the other does. Only a root lease without its log waits now, because every other holder has the anchor. Without that rule its
-write-back would supersede a commit whose log was trimmed, after nothing but crashes.
+The hard case is that both holders of the commit go away, and the group grows back from the skipped member. For that member and the managers, two dead
+replicas look like two that commit behind a partition, so one side has to wait. A holder with the log's anchor refuses the old root. A root lease
+without the log cannot, and its write-back supersedes the commit for good. So it was refused while two members had left unmerged.
 
-Skipping only a member that refuses connections was rejected, since it does not cover a power loss. A lease on a replica's authority was
-rejected, since every simultaneous loss of two replicas would then need an operator.
+**How it failed.** An independent tester (a model) who read the fix wrote `root_lease_overwrites_partial_commit`. One holder's disk was emptied and the other
+was merely down. The planner did not count the destroyed drive, forgot the other as the only unmerged one, and a root lease overwrote the current root.
+The volume was refused for good, where the code without the fix keeps it. By reading, an old disk or `node remove` opens the same hole.
 
-**A mistake.** At first a former member counted as merged once the running members had merged. If only the commit's other holder ran, one copy
-remained. That was found while writing the model, which confirms it (`kForgetAfterTwoMerges`).
+The model check had passed with 2.1 million states. It lacked the planner's rules for destroyed and erased members, and no scenario had both a root lease and
+an old disk. 9,000 seeds of the root's random test and 3,600 of the simulator had missed it too.
 
-**Tests.** `CommitsContinueWithoutManagersAndOneKilledServer`, `SkippedMemberHasTheRootOnceTheHealthIsOk` and
-`HolderWithoutTheAnchorDoesNotSupersedeAPartialCommit` failed before, at their first write, and so did
-`PartialCommitReachesReplicasThatLackTheHoldersVersion`. The model has three scenarios for partial commits,
-of up to 2.1 million states. `RestartedReplicaWaitsForNewGroupVersion` asserted the wait; it now asserts that a restarted replica stores nothing
-and does not count as the second rack.
+**Not tried.** Count every restart, like a departure, until all members that were active with that drive have been merged, and keep the count when a
+member is erased. That needs a model with a root lease, old disks and delayed requests together. Skipping only a member that refuses connections has the same
+hole, by reasoning, after one old disk.
 
-**Cost.** New fields in slots, groups and the root service. An eviction takes one more version of the group. After a partial commit, an old disk on
-one of its two replicas while the other is down leaves the volume refused until that one returns, where it used to wait.
+**Tests.** `CommitsContinueWithoutManagersAndOneKilledServer` and `CommitsContinueUnderAVersionThatOnlyTheHolderKnows` are expected failures. They also
+check that the commit completes once a manager runs.

@@ -15,12 +15,12 @@ member may return or the members are still merging.
 
 | Reader | Result |
 |---|---|
-| Salvage | It takes its snapshot through a lease, which checks the anchor |
+| Salvage | A lease checks the anchor, and a root below it is copied and marked as outdated |
 | `volume check` | It already compared the anchor |
 | The sweep | An old root has weaker evidence, but no false one |
 | A hidden volume without a root | It is freed only if no clone, image or export has a record, and the metadata is proven |
 
-**Test.** `KeyRotationDoesNotTrustARootBelowItsAnchor` failed before.
+A root that is present but lacks the snapshot gives `kUnavailable` in that state, which clones and exports repeat. Waiting inside the reader was rejected: a read that
+races with flattening would then hang whenever a node is down.
 
-**Limit.** A reader that first opens a snapshot while the only current replica is away gets an error if the old root lacks that snapshot.
-Waiting for every missing snapshot was rejected: a read that races with flattening would then hang whenever a node is down.
+**Tests.** `KeyRotationDoesNotTrustARootBelowItsAnchor` failed before. `ExportWaitsWhileARolledBackRootLacksItsSnapshot` covers the reader.

@@ -7,12 +7,12 @@
 **Cause.** Reports about two racks counted as one common cause, whoever sent them, and commits waited for an eviction without a limit.
 
 **Fix.** If the reports name several racks, the longest one of a host that names only one rack still counts after 2 s, so the racks take turns.
-A commit that no eviction helps within 5 s becomes [partial](commits-wait-for-manager.md).
 
-The first test of those two rules still stalled for over 15 s. One host's replica was evicted, and the other host could not reach one of the two
-that remained. A suspended drive that answers the manager now rejoins a group whose running members do not suffice.
+Two further rules were removed with [partial commits](commits-wait-for-manager.md): a commit skipped a member after 5 s, and a suspended drive rejoined a group
+that needed it.
 
-**Tests.** `TwoHostsThatEachLackOneLinkCommit`, and `LastingReportsOfHostsThatEachLackOneLinkSuspendOneRackAtATime`.
+**Tests.** `LastingReportsOfHostsThatEachLackOneLinkSuspendOneRackAtATime`. In `TwoHostsThatEachLackOneLinkCommit` every write completes, where one
+did not before; its latency is an expected failure.
 
-**Limit.** Two drives in different racks whose own latency rises together are still not suspended. They delay a commit by at most 5 s, unless
-they share its root group.
+**Still open.** If both drives are in one root group, each host waits until the other's drive has rejoined, and a suspension lasts up to 16 s. A host that
+lacks links to two racks gets no eviction. Two drives in different racks whose own latency rises together are not suspended.

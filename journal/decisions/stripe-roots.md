@@ -10,8 +10,8 @@ model does not cover were rejected by reasoning.
 `tests/simulation/backend/root_model` searches all interleavings of two or three holders, three replicas and a list of up to
 three faults. It compares 64-bit hashes of states. Its tests take 2.6 s. The disabled test of larger
 bounds covers 42 of them, 25.2 million states, in 28 s, and found no violation. An old disk always has
-the initial contents, a replacement is a rejoin, and there is no tombstone. Racks, a spare replica, merges, tombstones and
-[partial commits](../bugs/commits-wait-for-manager.md) were added later; the figures here are from before that.
+the initial contents, a replacement is a rejoin, and there is no tombstone. Racks, a spare replica, merges and tombstones
+were added later; the figures here are from before that.
 
 | Dropped rule | Shortest violation needs |
 |---|---|
