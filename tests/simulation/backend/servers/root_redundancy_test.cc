@@ -143,6 +143,28 @@ TEST_F(RootRedundancyTest, CommitsContinueUnderAVersionThatOnlyTheHolderKnows) {
   EXPECT_TRUE(run_operation(std::move(commit), 5s).is_ok());
 }
 
+// host0 reports storage1 for good, since that is one of the last two in-sync members.
+TEST_F(RootRedundancyTest, UnreachableJoiningMemberIsEvictedDespiteAnotherBrokenLink) {
+  start_three_servers();
+  const std::unique_ptr<TestClient> other_host = cluster_->create_client("host1");
+  TestVolumeRecord other_record = create_test_volume(*cluster_, VolumeId{2});
+  for (const char* name : {"host0", "host1", "storage0", "storage1"}) {
+    cluster_->get_fabric().set_partitioned("storage2", name, true);
+  }
+  write_blocks({0, 1}, 7);
+  cluster_->get_fabric().set_partitioned("host0", "storage1", true);
+  Future<Result<CommitState>> commit = holder_->get_volume().commit_changes({});
+  get_simulator().run_for(30s);
+
+  TestHolder other_holder(*other_host, other_record);
+  Future<Status> acquisition = other_holder.acquire_root();
+  expect_at_least("is_root_acquired", completes_within(acquisition, 30s) ? 1 : 0, 1,
+                  ExpectedFailure{.is_deterministic = false});
+  cluster_->get_fabric().heal_partitions();
+  expect_completion(std::move(acquisition), 30s);
+  EXPECT_TRUE(run_operation(std::move(commit)).is_ok());
+}
+
 TEST_F(RootRedundancyTest, TwoHostsThatEachLackOneLinkCommit) {
   start_three_servers();
   const std::unique_ptr<TestClient> other_host = cluster_->create_client("host1");
