@@ -23,4 +23,4 @@ member may return or the members are still merging.
 A root that is present but lacks the snapshot gives `kUnavailable` in that state, which clones and exports repeat. Waiting inside the reader was rejected: a read that
 races with flattening would then hang whenever a node is down.
 
-**Tests.** `KeyRotationDoesNotTrustARootBelowItsAnchor` failed before. `ExportWaitsWhileARolledBackRootLacksItsSnapshot` covers the reader.
+**Tests.** `KeyRotationDoesNotTrustARootBelowItsAnchor` failed before. `ExportWaitsWhileARolledBackRootLacksItsSnapshot` did too.

@@ -10,4 +10,4 @@ after repair had supplied the unit elsewhere.
 **Fix.** Without a manager, a loss is final only after a drive that lacks the unit has sent its table. A waiting read asks such drives again, unless its
 request may only be queued at a working drive.
 
-**Tests.** `HostWithAnOldTableOnSlowLinksFindsMovedUnits` and `WaitingReadUsesAUnitThatRepairHasSupplied`.
+**Tests.** `HostWithAnOldTableOnSlowLinksFindsMovedUnits` and `WaitingReadUsesAUnitThatRepairHasSupplied` failed before.
