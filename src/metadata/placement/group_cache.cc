@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <set>
 
@@ -63,6 +64,13 @@ class PolledGroupCache final : public GroupCache {
     }
   }
 
+  Future<Status> read_groups_from(DriveId drive_id) override {
+    const auto [read, is_new] = server_reads_.try_emplace(drive_id, [this, drive_id] {
+      return fetch_update(get_endpoint(drive_id), /*is_linearizable=*/false, /*has_timeout=*/false);
+    });
+    return read->second.request_read();
+  }
+
   Future<> wait_for_change() override { return changed_.wait(); }
 
   void report_slow_drive(DriveId drive_id) override {
@@ -88,8 +96,6 @@ class PolledGroupCache final : public GroupCache {
       ping_ = ping_server(get_endpoint(drive_id));
     }
   }
-
-  bool is_manager_available() const override { return is_manager_available_; }
 
   const proto::StripeGroup* find_group(GroupId group_id) const override {
     return table_.find_group(group_id);
@@ -172,8 +178,6 @@ class PolledGroupCache final : public GroupCache {
       const bool was_requested = std::exchange(is_refresh_requested_, false);
       const std::uint64_t previous_version = table_.get_version();
       const Status status = co_await fetch_update(std::nullopt, was_requested);
-      // Only a linearizable request shows that etcd has a quorum.
-      is_manager_available_ = was_requested ? status.is_ok() : is_manager_available_;
       if (!status.is_ok() && count_drives() > 0) {
         COUNT_PROBE("stripe_placement.refresh_without_manager");
         const auto index = static_cast<std::int64_t>(loop_.generate_random() >> 1) % count_drives();
@@ -192,22 +196,25 @@ class PolledGroupCache final : public GroupCache {
     static_cast<void>(co_await fetch_update(std::move(server), /*is_linearizable=*/false));
   }
 
-  Future<Result<Update>> call_server(Endpoint server, proto::GetGroupTableRequest request) {
-    const CallOptions options{.timeout = kFetchTimeout};
+  Future<Result<Update>> call_server(Endpoint server, proto::GetGroupTableRequest request,
+                                     bool has_timeout) {
+    const CallOptions options{.timeout = has_timeout ? kFetchTimeout : kPingTimeout,
+                              .waits_while_peer_answers = !has_timeout};
     Result<Message<Update>> response = co_await rpc_client_.call<Update>(server, request, options);
     CO_RETURN_IF_ERROR(response);
     co_return std::move(response->body);
   }
 
   // Without `server` it asks a manager.
-  Future<Status> fetch_update(std::optional<Endpoint> server, bool is_linearizable) {
+  Future<Status> fetch_update(std::optional<Endpoint> server, bool is_linearizable,
+                              bool has_timeout = true) {
     proto::GetGroupTableRequest request;
     request.set_known_version(table_.get_version());
     request.set_is_linearizable(is_linearizable);
     request.set_includes_available_bytes(loop_.get_time() >= next_space_time_);
     Update update;
     for (int page_count = 0; page_count < kMaxPageCount; ++page_count) {
-      Future<Result<Update>> call = server ? call_server(*server, request)
+      Future<Result<Update>> call = server ? call_server(*server, request, has_timeout)
                                            : manager_client_.call<Update>(request, kFetchTimeout);
       const Result<Update> page = co_await call;
       CO_RETURN_IF_ERROR(page);
@@ -284,10 +291,10 @@ class PolledGroupCache final : public GroupCache {
   TimePoint ping_time_;
   TimePoint recovery_time_;
   bool is_refresh_requested_ = false;
-  bool is_manager_available_ = true;
   Condition refresh_requested_;
   Condition changed_;
   CoalescedRead current_read_{[this] { return fetch_update(std::nullopt, true); }};
+  std::map<DriveId, CoalescedRead> server_reads_;
   Future<> server_fetch_;
   Future<> ping_;
   Future<> slow_reports_;
