@@ -80,7 +80,7 @@ spec:
           labelSelector: {matchLabels: {app: twinblk-controller}}
       containers:
         - name: provisioner
-          image: registry.k8s.io/sig-storage/csi-provisioner:v5.2.0
+          image: registry.k8s.io/sig-storage/csi-provisioner:v6.0.0
           args: [--csi-address=/csi/csi.sock, --leader-election, --timeout=120s, --extra-create-metadata]
           volumeMounts: &mounts [{name: plugin, mountPath: /csi}]
         - name: attacher
@@ -88,7 +88,7 @@ spec:
           args: &arguments [--csi-address=/csi/csi.sock, --leader-election, --timeout=120s]
           volumeMounts: *mounts
         - name: resizer
-          image: registry.k8s.io/sig-storage/csi-resizer:v1.13.1
+          image: registry.k8s.io/sig-storage/csi-resizer:v2.0.0
           args: *arguments
           volumeMounts: *mounts
         - name: snapshotter

@@ -29,9 +29,14 @@ def find_mount(path: Path) -> dict[str, str] | None:
     return json.loads(output)["filesystems"][-1] if output else None
 
 
-def is_mounted_read_only(path: Path) -> bool:
+def list_mount_flags(path: Path) -> list[str]:
+    """Those of the mount at `path`, without those of its file system."""
     mount = find_mount(path)
-    return mount is not None and "ro" in mount["vfs-options"].split(",")
+    return mount["vfs-options"].split(",") if mount else []
+
+
+def is_mounted_read_only(path: Path) -> bool:
+    return "ro" in list_mount_flags(path)
 
 
 def find_mounted_device(path: Path) -> Path | None:

@@ -170,8 +170,12 @@ class Node:
                 target.touch()
             else:
                 target.mkdir(exist_ok=True)
-            mounts.run_program("mount", "-o", "bind,ro" if is_read_only else "bind",
-                               device if is_block else source, target)
+            flags = ["bind"]
+            if is_read_only:
+                # This takes a remount, which clears every flag that it does not name.
+                flags += [*([] if is_block else mounts.list_mount_flags(source)), "ro"]
+            mounts.run_program("mount", "-o", ",".join(flags), device if is_block else source,
+                               target)
 
     def unpublish_volume(self, request: Message) -> None:
         require_fields(request, "volume_id", "target_path")

@@ -1,6 +1,7 @@
 """The Cinder volume driver. The names and parameters of its public methods are Cinder's."""
 
 import contextlib
+import threading
 import time
 import uuid
 from collections.abc import Iterator
@@ -28,6 +29,7 @@ UPLOAD_SNAPSHOT_PREFIX = "upload-"
 # terminates such a connection.
 PENDING_HOST_KEY = "twinblk_pending_host"
 SCHEDULER_POLL_INTERVAL_SECONDS = 0.5
+FULL_HOST_MESSAGE = "of max_paid_iops="
 OPTIONS = [
     cfg.StrOpt("twinblk_config", default="/etc/twinblk/cinder/client.toml",
                help="The client configuration, with a volume-operator certificate."),
@@ -120,6 +122,8 @@ class TwinblkDriver(driver.BaseVD):  # type: ignore[misc]
     def __init__(self, *arguments: Any, **options: Any) -> None:
         super().__init__(*arguments, **options)
         self.configuration.append_config_values(OPTIONS)
+        self._copy_count_changed = threading.Condition()
+        self._attached_copy_count = 0
 
     @staticmethod
     def get_driver_options() -> list[Any]:
@@ -262,12 +266,34 @@ class TwinblkDriver(driver.BaseVD):  # type: ignore[misc]
                 context, image_service, image_id, path, self.configuration.volume_dd_blocksize,
                 size=volume.size, run_as_root=False)
             with self._lock_connections(volume) as client:
-                record_pending_connection(volume, host)
-                try:
-                    export = client.call_method("AttachVolume", name=volume.name, host=host)
+                with self._attach_for_copy(client, volume, host) as export:
                     copy_raw_image(path, export.nbd_uri, "-n")
-                finally:
-                    end_pending_connection(client, volume)
+
+    @contextlib.contextmanager
+    def _attach_for_copy(self, client: Client, volume: Any,
+                         host: str) -> Iterator[protocol.Message]:
+        """Waits while other copies use the part of the host's max_paid_iops that it needs."""
+        export = None
+        record_pending_connection(volume, host)
+        try:
+            with self._copy_count_changed:
+                while export is None:
+                    try:
+                        export = client.call_method("AttachVolume", name=volume.name, host=host)
+                    except ApiError as error:
+                        if FULL_HOST_MESSAGE not in str(error) or not self._attached_copy_count:
+                            raise
+                        self._copy_count_changed.wait()
+                self._attached_copy_count += 1
+            yield export
+        finally:
+            try:
+                end_pending_connection(client, volume)
+            finally:
+                if export is not None:
+                    with self._copy_count_changed:
+                        self._attached_copy_count -= 1
+                        self._copy_count_changed.notify_all()
 
     def _delete_upload_snapshots(self, client: Client, volume: Any) -> None:
         """Cinder runs one upload of a volume at a time, and reports none that a restart ends."""

@@ -20,6 +20,7 @@ namespace {
 
 struct CombinedExport final : Export {
   bool has_connections() const override { return nbd->has_connections(); }
+  bool has_dependent_guest() const override { return vhost_user->has_dependent_guest(); }
   std::string describe_guest_problem() const override {
     return vhost_user->describe_guest_problem();
   }

@@ -119,6 +119,8 @@ class Export {
 
   // True while a client is connected that would wait for the export to return if it ended.
   virtual bool has_connections() const { return false; }
+  // True while a client is connected whose requests would never complete without the export.
+  virtual bool has_dependent_guest() const { return false; }
   // Why a guest is not served although the volume is; empty if there is no such guest.
   virtual std::string describe_guest_problem() const { return {}; }
   // I11 for a request of the other host of a migration. After false, try again later.

@@ -182,11 +182,13 @@ Future<> VolumeController::end_export() {
 }
 
 // The QEMU that a migration leaves behind flushes when it exits. Without its connection it would
-// wait for its whole reconnect-delay. Its reads and writes fail meanwhile.
+// wait for its whole reconnect-delay. Its reads and writes fail meanwhile. So do those of a
+// vhost-user guest, which only this export can complete.
 Future<> VolumeController::keep_ended_export(EndedExport ended) {
   const auto pin = pin_controller();
-  while (ended.guest_export && ended.guest_export->has_connections() &&
-         metadata_.get_record().has_migration() && !metadata_.is_deleted()) {
+  while (ended.guest_export && !metadata_.is_deleted() &&
+         (ended.guest_export->has_dependent_guest() ||
+          (ended.guest_export->has_connections() && metadata_.get_record().has_migration()))) {
     co_await wait_at_most(context_.loop, kConnectionPollInterval, metadata_.wait_for_change());
   }
 }

@@ -37,6 +37,8 @@ class Server final : public Export {
     }
     return problem;
   }
+  // A disconnected QEMU leaves its requests in the rings.
+  bool has_dependent_guest() const override { return connection_count_ > 0; }
   void notify_end() override { shared_.has_ended = true; }
 
   Status start_listening(const std::filesystem::path& socket_path,
