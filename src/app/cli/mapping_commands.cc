@@ -10,6 +10,7 @@ namespace {
 using namespace admin::v1;
 
 constexpr Duration kQueryTimeout = std::chrono::seconds(5);
+constexpr Duration kHostQueryTimeout = std::chrono::seconds(1);
 
 struct MappingOptions {
   std::string name;
@@ -48,6 +49,39 @@ Result<std::string> find_nbd_uri(AdminClient& client, const MappingOptions& opti
   return volume->nbd_uri();
 }
 
+bool has_open_migration(const Volume& volume) {
+  const std::string& phase = volume.migration_phase();
+  return !phase.empty() && phase != "completed" && phase != "aborted";
+}
+
+// The host of a running export. It is empty if no manager answers soon, or cannot tell.
+std::string find_export_host(AdminClient& client, const std::string& name,
+                             const std::string& nbd_uri) {
+  const Result<Volume> volume = fetch_volume(client, name, kHostQueryTimeout);
+  if (!volume.is_ok() || volume->nbd_uri().empty()) {
+    return {};
+  }
+  if (volume->nbd_uri() == nbd_uri) {
+    return volume->attached_host();
+  }
+  if (!has_open_migration(*volume)) {
+    return {};
+  }
+  return volume->attached_host() == volume->migration_source() ? volume->migration_destination()
+                                                               : volume->migration_source();
+}
+
+// `host` is that of the export, or empty.
+bool has_export_ended(const Volume& volume, const std::string& host, const std::string& nbd_uri) {
+  // An open migration has a second export, whose URI the volume does not report.
+  if (has_open_migration(volume) && host != volume.attached_host()) {
+    return !host.empty() && host != volume.migration_source() &&
+           host != volume.migration_destination();
+  }
+  return volume.attached_host().empty() ||
+         (!volume.nbd_uri().empty() && volume.nbd_uri() != nbd_uri);
+}
+
 Result<VolumeMapping> lock_mapping(const Invocation& invocation, const MappingOptions& options) {
   if (::geteuid() != 0) {
     return make_error(ErrorCode::kPermissionDenied, "only root can map and unmap volumes");
@@ -66,9 +100,20 @@ Status map_volume(const Invocation& invocation, const MappingOptions& options) {
   RETURN_IF_ERROR(mapping);
   const Result<std::string> nbd_uri = find_nbd_uri(*client, options, invocation.timeout);
   RETURN_IF_ERROR(nbd_uri);
-  const Result<std::string> device_path = mapping->map_export(
-      *nbd_uri, {"volume", "serve-file", options.name, *nbd_uri, mapping->get_file_path(),
-                 "--config", std::filesystem::absolute(get_client_config_path(invocation))});
+  std::vector<std::string> server_arguments{
+      "volume",
+      "serve-file",
+      options.name,
+      *nbd_uri,
+      mapping->get_file_path(),
+      "--config",
+      std::filesystem::absolute(get_client_config_path(invocation))};
+  if (const std::string host =
+          options.host.empty() ? find_export_host(*client, options.name, *nbd_uri) : options.host;
+      !host.empty()) {
+    server_arguments.insert(server_arguments.end(), {"--host", host});
+  }
+  const Result<std::string> device_path = mapping->map_export(*nbd_uri, server_arguments);
   RETURN_IF_ERROR(device_path);
   return print_result(invocation,
                       {{"name", options.name}, {"device", *device_path}, {"nbd_uri", *nbd_uri}},
@@ -97,11 +142,7 @@ Status serve_file(const Invocation& invocation, const MappingOptions& options) {
     if (!volume.is_ok()) {
       return volume.get_status().get_code() == ErrorCode::kNotFound;
     }
-    // An open migration has a second export, whose URI the volume does not report.
-    const std::string& phase = volume->migration_phase();
-    const bool has_one_export = phase.empty() || phase == "completed" || phase == "aborted";
-    return volume->attached_host().empty() ||
-           (has_one_export && !volume->nbd_uri().empty() && volume->nbd_uri() != options.nbd_uri);
+    return has_export_ended(*volume, options.host, options.nbd_uri);
   });
   return serve_export_file(export_client, options.file_path);
 }
@@ -138,6 +179,8 @@ void add_mapping_commands(Command volume_group) {
                   serve_file);
   serve.add_text({"URI", "", "The export's NBD URI"}, options->nbd_uri).set_required();
   serve.add_text({"FILE", "", "An existing regular file"}, options->file_path).set_required();
+  serve.add_value({"--host", "HOST", "The export's host, which tells its end during a migration"},
+                  parse_api_name, options->host);
 }
 
 }  // namespace twinblk

@@ -1,5 +1,6 @@
 """The manifests against a real API server, with strict validation and RBAC."""
 
+import re
 import subprocess
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
@@ -39,6 +40,13 @@ def send_request(scratch_directory: Path) -> Iterator[SendRequest]:
         for path in ("readyz", "api/v1/namespaces/default"):
             wait_until(lambda: run_curl(path).returncode == 0, f"the API server has {path}")
         yield run_curl
+
+
+def test_sidecars_know_the_stable_api_of_volume_attributes_classes() -> None:
+    """Earlier major versions use only storage.k8s.io/v1beta1, and only with a feature gate."""
+    text = (REPOSITORY / "drivers/kubernetes/driver.yaml").read_text()
+    major_versions = dict(re.findall(r"sig-storage/csi-(\w+):v(\d+)\.", text))
+    assert int(major_versions["provisioner"]) >= 6 and int(major_versions["resizer"]) >= 2
 
 
 def test_api_server_accepts_the_manifests(send_request: SendRequest) -> None:

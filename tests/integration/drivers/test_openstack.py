@@ -16,6 +16,7 @@ import pytest
 
 from cinder_service import CinderService, make_connector
 from driver_installation import install_drivers
+from known_bugs import expect_known_bug
 from local_cluster import GIB, MIB, run_program
 from nbd_client import connect_nbd, verify_bytes, write_bytes
 from nova_compute import NovaCompute
@@ -171,6 +172,37 @@ def test_cinder_operations_keep_data_and_the_driver_is_compliant(cinder: CinderS
     check_connections(cinder)
     result = run_program(sys.executable, "-c", COMPLIANCE_PROGRAM, cwd=cinder.directory)
     assert "Ran 2 tests" in result.stderr, result.stderr
+
+
+def test_image_copies_that_exceed_the_hosts_paid_rate_take_turns(cinder: CinderService) -> None:
+    volume_type = create_volume_type(cinder, consumer="back-end", iops="40000")
+    directory = cinder.directory / "images"
+    (directory / "raw").write_bytes(32 * DATA)
+    image_ids = [str(uuid.uuid4()) for _ in range(4)]
+    for image_id in image_ids:
+        run_program("qemu-img", "convert", "-O", "qcow2", directory / "raw", directory / image_id)
+    with ThreadPoolExecutor(len(image_ids)) as executor:
+        volume_ids = list(executor.map(lambda image_id: cinder.create_object(
+            "volume", size=1, imageRef=image_id, volume_type=volume_type), image_ids))
+    for volume_id in volume_ids:
+        verify_volume(cinder, volume_id, DATA)
+
+
+def test_source_connection_works_after_the_rollback_of_a_completed_migration(
+    cinder: CinderService
+) -> None:
+    volume_id = cinder.create_object("volume", size=1)
+    source = cinder.create_attachment(volume_id, make_connector("host0"))
+    destination = cinder.create_attachment(volume_id, make_connector("host1"))
+    write_bytes(destination["connection_info"]["nbd_uri"], DATA)
+    cinder.delete_attachment(destination)
+    report = cinder.get_report(volume_id)
+    # The guide's remedy: a new attachment has the destination's writes.
+    cinder.delete_attachment(source)
+    with attach_volume(cinder, volume_id) as uri:
+        verify_bytes(uri, DATA)
+    with expect_known_bug("nova_rollback_detaches_remaining_attachment"):
+        assert report["attached_host"] == "host0"
 
 
 def test_guest_from_nova_xml_grows_migrates_and_is_evacuated(cinder: CinderService) -> None:

@@ -101,3 +101,19 @@ def test_map_ends_at_its_timeout_while_the_host_is_paused(
                 "map", "--nbd-uri", mapping.volume.nbd_uri, "--timeout", "2", expected_exit_code=1)
         finally:
             cluster.signal_nodes(["host0"], signal.SIGCONT)
+
+
+@pytest.mark.parametrize("passes_host", [True, False])
+def test_ended_mapping_fails_during_a_migration_between_other_hosts(
+    mapping: Mapping, passes_host: bool
+) -> None:
+    volume = mapping.volume.attach("host0")
+    device = mapping.run_command(
+        "map", *(("--host", "host0") if passes_host else ("--nbd-uri", volume.nbd_uri)))
+    volume.attach("host1", "--force")
+    volume.cluster.run("volume", "migrate", volume.name, "--to", "host2")
+    with subprocess.Popen(["dd", f"if={device}", "iflag=direct", "count=1"]) as reader:
+        try:
+            assert reader.wait(timeout=60) == 1
+        finally:
+            volume.detach()

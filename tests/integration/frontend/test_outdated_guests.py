@@ -1,0 +1,64 @@
+"""vhost-user guests whose export has ended, or whose volume grew while they did not run."""
+
+import pytest
+
+from guest import Guest
+from known_bugs import expect_known_bug
+from local_cluster import GIB, MIB, LocalCluster, wait_until
+from migrating_guest import MigratingGuest, MonitoredGuest
+from test_paused_guest import read_disk_size
+
+
+def test_requests_of_a_fenced_guest_fail(cluster: LocalCluster) -> None:
+    volume = cluster.create_volume(64 * MIB).attach("host0")
+    with Guest(volume.qemu_vhost_user_arguments) as guest:
+        guest.wait_until_started()
+        volume.attach("host1", "--force")
+        log_path = cluster.directory / "host0/node.log"
+        wait_until(lambda: "attachment to this host has ended" in log_path.read_text(),
+                   "host0 has ended the export")
+        guest.run_command("sleep 1; touch /tmp/failed; "
+                          "(dd if=/dev/vda of=/dev/null count=1 iflag=direct || "
+                          "echo yes >/tmp/failed) >/dev/null 2>&1 & true")
+        wait_until(lambda: "yes" in guest.run_command("cat /tmp/failed"), "the read fails", 60)
+
+
+def test_paused_guest_sees_growth_after_two_migrations(
+    cluster: LocalCluster, tmp_path_factory: pytest.TempPathFactory
+) -> None:
+    volume = cluster.create_volume(64 * MIB)
+    with MigratingGuest(volume, "vhost-user", tmp_path_factory.mktemp("m")) as guest:
+        guest.boot("host0", should_start_writers=False)
+        guest.source.execute_qmp("stop")
+        cluster.run("volume", "update", volume.name, "--size", GIB)
+        for host in ("host1", "host2"):
+            guest.prepare_destination(host)
+            guest.start_memory_copy(should_pause_before_switchover=False)
+            guest.finish_memory_copy("completed")
+            guest.destination.wait_for_migration_status("completed")
+            guest.end_source()
+            cluster.run("volume", "attach", volume.name, "--host", host, "--force",
+                        "--keep-migration-export")
+        guest.source.execute_qmp("cont")
+        wait_until(lambda: read_disk_size(guest.source) == GIB, "the guest sees the new size", 30)
+
+
+def test_saved_guest_sees_growth_after_its_restore(
+    cluster: LocalCluster, tmp_path_factory: pytest.TempPathFactory
+) -> None:
+    volume = cluster.create_volume(64 * MIB).attach("host0")
+    directory = tmp_path_factory.mktemp("m")
+    arguments, state_path = volume.qemu_vhost_user_arguments, directory / "state"
+    with MonitoredGuest(arguments, directory / "first", is_incoming=False) as guest:
+        guest.execute_qmp("stop")
+        guest.execute_qmp("migrate", {"uri": f"exec:cat >{state_path}"})
+        guest.wait_for_migration_status("completed")
+    cluster.run("volume", "update", volume.name, "--size", GIB)
+    with MonitoredGuest(arguments, directory / "second", is_incoming=True) as guest:
+        guest.execute_qmp("migrate-incoming", {"uri": f"exec:cat {state_path}"})
+        guest.wait_for_migration_status("completed")
+        guest.execute_qmp("cont")
+        assert read_disk_size(guest) in (64 * MIB, GIB)
+        with expect_known_bug("saved_guest_misses_growth"):
+            wait_until(lambda: read_disk_size(guest) == GIB, "the guest sees the new size", 5)
+    state_path.unlink()
