@@ -159,6 +159,9 @@ class MigratingGuest:
         self.verify_progress(self.destination)
         wait_until(lambda: self.volume.get_report()["migration_phase"] == "completed",
                    "the migration completes")
+        self.end_source(should_kill_source)
+
+    def end_source(self, should_kill_source: bool = False) -> None:
         if not should_kill_source:
             self.source.quit_process()
         self._processes.pop(0).__exit__()

@@ -12,7 +12,6 @@ from test_paused_guest import read_disk_size
 def test_requests_of_a_fenced_guest_fail(cluster: LocalCluster) -> None:
     volume = cluster.create_volume(64 * MIB).attach("host0")
     with Guest(volume.qemu_vhost_user_arguments) as guest:
-        guest.wait_until_started()
         volume.attach("host1", "--force")
         log_path = cluster.directory / "host0/node.log"
         wait_until(lambda: "attachment to this host has ended" in log_path.read_text(),
@@ -37,8 +36,7 @@ def test_paused_guest_sees_growth_after_two_migrations(
             guest.finish_memory_copy("completed")
             guest.destination.wait_for_migration_status("completed")
             guest.end_source()
-            cluster.run("volume", "attach", volume.name, "--host", host, "--force",
-                        "--keep-migration-export")
+            guest.run_migrate_command("--commit")
         guest.source.execute_qmp("cont")
         wait_until(lambda: read_disk_size(guest.source) == GIB, "the guest sees the new size", 30)
 
