@@ -17,7 +17,7 @@ import pytest
 from cinder_service import CinderService, make_connector
 from driver_installation import install_drivers
 from known_bugs import expect_known_bug
-from local_cluster import GIB, MIB, run_program
+from local_cluster import GIB, MIB, run_program, wait_until
 from nbd_client import connect_nbd, verify_bytes, write_bytes
 from nova_compute import NovaCompute
 
@@ -195,6 +195,8 @@ def test_source_connection_works_after_the_rollback_of_a_completed_migration(
     source = cinder.create_attachment(volume_id, make_connector("host0"))
     destination = cinder.create_attachment(volume_id, make_connector("host1"))
     write_bytes(destination["connection_info"]["nbd_uri"], DATA)
+    wait_until(lambda: cinder.get_report(volume_id)["migration_phase"] == "completed",
+               "the migration completes")
     cinder.delete_attachment(destination)
     report = cinder.get_report(volume_id)
     # The guide's remedy: a new attachment has the destination's writes.

@@ -283,10 +283,7 @@ void Session::update_offered_size() {
 
 void Session::publish_guest_size() {
   device_.shared.arbiter.record_guest_size(device_.frontend, state_.reported_size_bytes);
-  // A destination whose guest stays paused starts no ring, and may become a source.
-  const bool has_earlier_size = state_.reported_size_bytes != 0 &&
-                                state_.reported_size_bytes < device_.shared.volume.get_size_bytes();
-  if ((state_.has_started_ring || has_earlier_size) && backend_channel_.is_valid()) {
+  if (state_.has_started_ring && backend_channel_.is_valid()) {
     device_.shared.volume.set_guest_size_bytes(state_.reported_size_bytes);
   }
 }
