@@ -419,7 +419,11 @@ Result<CreationReport> create_backup(const Repository& repository, SnapshotSourc
   }
   RETURN_IF_ERROR(report);
   RETURN_IF_ERROR(remove_incomplete_entry(repository, *report));
-  report->collection_error = remove_replaced_backups(repository, report->manifest);
+  // The writer of a manifest that was present may still withdraw it.
+  report->collection_error =
+      report->was_present
+          ? collect_garbage(repository, repository.make_entry(report->manifest)).get_status()
+          : remove_replaced_backups(repository, report->manifest);
   return report;
 }
 

@@ -264,6 +264,19 @@ Result<bool> collect_garbage(const Repository& repository, const BackupEntry& en
 Result<bool> delete_entries(const Repository& repository, const std::vector<BackupEntry>& entries) {
   Result<std::set<BackupEntry>> members = list_possible_members(repository, entries.front().group);
   RETURN_IF_ERROR(members);
+  // An earlier release's repository has no sentinel and no roster, so the entries take their place.
+  for (const BackupEntry& entry : entries) {
+    const Result<bool> is_omitted = members->contains(entry)
+                                        ? Result<bool>(false)
+                                        : repository.has_object(entry.make_key(kCompleteDirectory));
+    RETURN_IF_ERROR(is_omitted);
+    if (*is_omitted) {
+      return make_error(ErrorCode::kUnavailable,
+                        "the server's listing omits {}, so nothing was deleted; repeat the command "
+                        "once it has recovered",
+                        entry.make_key(kCompleteDirectory));
+    }
+  }
   std::vector<BackupEntry> uncancelled_entries;
   for (const BackupEntry& entry : entries) {
     const Result<bool> needs_marker = remove_entry(repository, entry);

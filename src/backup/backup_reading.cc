@@ -219,6 +219,12 @@ Result<VerificationReport> verify_backups(const Repository& repository, const st
     RETURN_IF_ERROR(verifier.verify_backup(entry, report));
   }
   if (!name.empty() && report.backup_count == 0) {
+    // `backup create --full` may have replaced it.
+    const auto later_entries = repository.list_complete_entries(name);
+    RETURN_IF_ERROR(later_entries);
+    if (!later_entries->empty() && *later_entries != *entries) {
+      return verify_backups(repository, name, report_progress);
+    }
     return make_error(ErrorCode::kNotFound,
                       "the repository has 0 complete backups named {}; see `twinblk backup list`",
                       name);

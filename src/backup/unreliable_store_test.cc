@@ -139,6 +139,32 @@ TEST_F(UnreliableStoreTest, BackupThatEveryListingOmitsKeepsItsDataAndIsVerified
   EXPECT_THAT(check_complete_backups(), ElementsAre("vm@1"));
 }
 
+TEST_F(UnreliableStoreTest, DeletionWithoutARosterFailsAfterAnEmptyListing) {
+  ASSERT_TRUE(create_numbered_backup(1).is_ok());
+  store_.objects.erase(list_keys(kRosterDirectory).at(0));
+  int listed_count = 0;
+  server_.is_omitted = [&](const std::string& key) {
+    return key.starts_with(kCompleteDirectory) && ++listed_count > 2;
+  };
+  EXPECT_EQ(delete_backup(server_repository_, "vm@0").get_status().get_code(),
+            ErrorCode::kUnavailable);
+  EXPECT_THAT(check_complete_backups(), ElementsAre("vm@0", "vm@1"));
+}
+
+TEST_F(UnreliableStoreTest, VerificationByNameFollowsAReplacementAtAnyRequest) {
+  bool was_interrupted = true;
+  for (int index = 0; was_interrupted; ++index) {
+    reset_repository();
+    was_interrupted = run_interrupted(
+        index,
+        [&] {
+          const auto report = verify_backups(repository_, "vm@0", ignore_progress);
+          EXPECT_TRUE(report.is_ok() && report->problems.empty()) << index;
+        },
+        [&] { return create_on_server(0, /*is_full=*/true).get_status(); });
+  }
+}
+
 TEST_F(UnreliableStoreTest, CreationThatEveryListingOmitsKeepsItsData) {
   server_.is_omitted = [](const std::string& key) { return key.starts_with(kIncompleteDirectory); };
   bool was_interrupted = true;

@@ -128,14 +128,33 @@ Status run_backup_deletion(const Invocation& invocation, const Repository& repos
                                            "backups are finished or deleted."));
 }
 
+// It starts again if `backup create --full` replaces the backup meanwhile.
+Result<std::uint64_t> restore_latest_instance(TransferSession& session,
+                                              const Repository& repository,
+                                              BackupArguments& arguments) {
+  Result<backup::BackupEntry> entry = repository.find_backup(arguments.name, arguments.id);
+  RETURN_IF_ERROR(entry);
+  while (true) {
+    Result<std::uint64_t> copied_bytes =
+        restore_backup(session, repository, *entry, arguments.target,
+                       show_progress("restoring " + arguments.name));
+    if (copied_bytes.get_status().get_code() != ErrorCode::kNotFound) {
+      return copied_bytes;
+    }
+    const Result<backup::BackupEntry> latest = repository.find_backup(arguments.name, arguments.id);
+    if (!latest.is_ok() || *latest == *entry ||
+        latest->get_snapshot_part() != entry->get_snapshot_part()) {
+      return copied_bytes;
+    }
+    entry = *latest;
+  }
+}
+
 Status run_restore(const Invocation& invocation, const Repository& repository,
                    BackupArguments& arguments) {
   const auto session = open_transfer_session(invocation);
   RETURN_IF_ERROR(session);
-  const Result<backup::BackupEntry> entry = repository.find_backup(arguments.name, arguments.id);
-  RETURN_IF_ERROR(entry);
-  const auto copied_bytes = restore_backup(**session, repository, *entry, arguments.target,
-                                           show_progress("restoring " + arguments.name));
+  const auto copied_bytes = restore_latest_instance(**session, repository, arguments);
   RETURN_IF_ERROR(copied_bytes);
   const admin::v1::CreateVolumeRequest& volume = arguments.target.volume;
   return print_result(invocation,

@@ -151,7 +151,7 @@ bool is_qcow2(const std::string& path, std::string_view format) {
 // Returns null unless the file's bytes are an encoding of a disk other than qcow2.
 const char* find_container_format(std::string_view header) {
   using namespace std::string_view_literals;
-  constexpr std::array<std::pair<std::string_view, const char*>, 10> kSignatures{{
+  constexpr std::array<std::pair<std::string_view, const char*>, 9> kSignatures{{
       {"KDMV", "VMDK"},
       {"# Disk DescriptorFile", "VMDK"},
       {"vhdxfile", "VHDX"},
@@ -161,14 +161,14 @@ const char* find_container_format(std::string_view header) {
       {"\x1f\x8b\x08", "gzip"},
       {"\3757zXZ\0"sv, "xz"},
       {"\x28\xb5\x2f\xfd", "zstd"},
-      {"BZh91AY&SY", "bzip2"},
   }};
   for (const auto& [signature, name] : kSignatures) {
     if (header.starts_with(signature)) {
       return name;
     }
   }
-  return nullptr;
+  // The fourth byte is the level.
+  return header.starts_with("BZh") && header.substr(4).starts_with("1AY&SY") ? "bzip2" : nullptr;
 }
 
 // QEMU would open the file that such an image names, with this command's permissions.

@@ -126,6 +126,7 @@ class S3Store final : public ObjectStore {
     request.headers.push_back(fmt::format("x-amz-content-sha256: {:02x}", fmt::join(hash, "")));
     Backoff backoff(std::chrono::milliseconds(100), std::chrono::seconds(15));
     request.stall_timeout = kInitialStallTimeout;
+    const std::string original_url = request.url;
     for (int attempt_count = 1;; ++attempt_count) {
       request.timeout = deadline_ - std::chrono::steady_clock::now();
       Result<HttpResponse> response = client.send_request(request);
@@ -147,6 +148,7 @@ class S3Store final : public ObjectStore {
         return status;
       }
       std::this_thread::sleep_for(backoff.take_delay());
+      request.url = original_url;
     }
   }
 

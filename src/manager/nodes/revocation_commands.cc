@@ -102,7 +102,8 @@ Future<Result<admin::v1::Revocations>> try_update_revocation(
     CO_RETURN_IF_ERROR(require_revocable_name(operation.context, request.name()));
   }
   const auto update = request.is_revoked() ? add_revocation : erase_revocation;
-  if (update(*record, request.name(), /*is_only_removed=*/false)) {
+  // After a restore that has lost the record, the nodes keep their copies until there is a new one.
+  if (update(*record, request.name(), /*is_only_removed=*/false) || record->revision() == 0) {
     if (operation.binding && operation.binding->revocation_revision() != record->revision()) {
       co_return operation.make_superseded_error("changed the revocations; repeat the command");
     }

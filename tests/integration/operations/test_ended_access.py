@@ -68,6 +68,20 @@ def test_manager_keeps_its_revocations_when_it_restarts_on_an_emptied_etcd(
     assert cluster.run_json("certificate", "list-revoked") == [{"name": "former"}]
 
 
+def test_name_that_only_the_stored_list_has_is_reinstated(cluster: LocalCluster) -> None:
+    config = create_client_config(cluster, "former", "admin")
+    path = cluster.directory / "manager0/state-manager0/revocations.pb"
+    wait_until(path.exists, "the list is stored")
+    cluster.kill_nodes(["manager0"])
+    # RevocationRecord{revision: 1, entries: [{name: "former"}]}, as after a restore without it.
+    path.write_bytes(b"\x10\x01\x1a\x08\x0a\x06former")
+    cluster.start_node("manager0")
+    assert "are revoked" in run_twinblk("status", config=config, expected_exit_code=1).stderr
+    cluster.run("certificate", "reinstate", "former")
+    wait_until(lambda: not run_twinblk("status", config=config, expected_exit_code=None).returncode,
+               "the name is accepted", 20)
+
+
 def test_replaced_authority_ends_open_connections(
     cluster: LocalCluster, scratch_directory: Path
 ) -> None:
