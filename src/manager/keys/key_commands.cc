@@ -31,11 +31,17 @@ std::map<std::uint64_t, std::uint64_t> count_volumes_by_master_key(const Metadat
   return volume_counts;
 }
 
-// Describes an export of the volume whose reference ends without a command, unless another export
-// needs one.
+// Describes an export or image of the volume whose reference ends without a command, unless another
+// export needs one.
 std::string describe_transient_export(const ManagerContext& context, std::uint64_t volume_id) {
   using Record = proto::SnapshotExportRecord;
   std::string description;
+  for (const auto& image :
+       list_cached_records<proto::ImageRecord>(context, kReleasedImageKeyPrefix)) {
+    if (image.source_volume_id() == volume_id) {
+      description = fmt::format("the deleted image {}", image.image().name());
+    }
+  }
   for (const Record& record : list_cached_records<Record>(context, kEndedExportKeyPrefix)) {
     if (record.snapshot().volume_id() == volume_id) {
       description = fmt::format("the ended export of {}", get_export_name(record));

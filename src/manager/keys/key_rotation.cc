@@ -9,7 +9,9 @@
 #include "manager/keys/root_keys.h"
 #include "manager/restore/metadata_completeness.h"
 #include "manager/snapshots/snapshot_records.h"
+#include "manager/volumes/attachment.h"
 #include "manager/volumes/root_changes.h"
+#include "manager/volumes/volume_deletion.h"
 #include "metadata/lease/root_lease_transitions.h"
 
 namespace twinblk {
@@ -36,27 +38,81 @@ Future<Status> fence_pending_key(Operation& operation, std::uint64_t volume_id) 
   co_return catalog.get_status();
 }
 
+// True if a record asks for the removal of one of the volume's references.
+bool has_ending_reference(const ManagerContext& context, std::uint64_t volume_id) {
+  const auto is_export = [&](const proto::SnapshotExportRecord& record) {
+    return record.snapshot().volume_id() == volume_id;
+  };
+  const auto is_flattened_clone = [&](const auto& entry) {
+    return entry.second.released_parent().volume_id() == volume_id;
+  };
+  const auto tombstones =
+      context.store.get_replica().list_entries(std::string(kPendingTombstoneKeyPrefix));
+  const auto is_deleted_clone = [&](const KeyValue& entry) {
+    proto::PendingTombstoneRecord record;
+    return record.ParseFromString(entry.value.value_or("")) &&
+           record.parent_volume_id() == volume_id;
+  };
+  return std::ranges::any_of(
+             list_cached_records<proto::SnapshotExportRecord>(context, kEndedExportKeyPrefix),
+             is_export) ||
+         std::ranges::count(
+             list_cached_records<proto::ImageRecord>(context, kReleasedImageKeyPrefix), volume_id,
+             &proto::ImageRecord::source_volume_id) > 0 ||
+         std::ranges::any_of(tombstones, is_deleted_clone) ||
+         std::ranges::any_of(context.cache.get_volumes(), is_flattened_clone);
+}
+
 // True for a deleted volume whose record goes without any command. Nothing can come to use it
 // again.
-bool is_awaiting_removal(const ManagerContext& context, const proto::VolumeRecord& volume) {
+Future<Result<bool>> check_awaiting_removal(ManagerContext& context, proto::VolumeRecord volume) {
   if (!is_hidden(volume)) {
-    return false;
+    co_return false;
   }
   for (const auto& [name, image] : context.cache.get_image_table().get_images()) {
     if (image.source_volume_id() == volume.id()) {
-      return false;
+      co_return false;
     }
   }
   for (const auto& record :
        list_cached_records<proto::SnapshotExportRecord>(context, kSnapshotExportKeyPrefix)) {
     if (record.snapshot().volume_id() == volume.id()) {
-      return false;
+      co_return false;
     }
   }
-  return std::ranges::all_of(context.cache.get_volumes(), [&](const auto& entry) {
-    return entry.second.parent().volume_id() != volume.id() ||
-           is_awaiting_removal(context, entry.second);
-  });
+  std::vector<proto::VolumeRecord> clones;
+  for (const auto& [clone_id, clone] : context.cache.get_volumes()) {
+    if (clone.parent().volume_id() == volume.id()) {
+      clones.push_back(clone);
+    }
+  }
+  for (const proto::VolumeRecord& clone : clones) {
+    Result<bool> is_awaiting = co_await check_awaiting_removal(context, clone);
+    if (!is_awaiting.is_ok() || !*is_awaiting) {
+      co_return std::move(is_awaiting);
+    }
+  }
+  if (!clones.empty() || has_ending_reference(context, volume.id())) {
+    co_return true;
+  }
+  // The reference of a clone whose record a restore has lost stays for good.
+  const Result<proto::Root> root =
+      co_await read_volume_root(context, volume.id(), volume.root_group_id());
+  CO_RETURN_IF_ERROR(root);
+  co_return root->is_tombstone() || root->reference_count() == 0;
+}
+
+// A salvage after the loss of the root unwraps the record's copy of its own key.
+Future<Status> store_log_key(Operation& operation, const proto::Root& root) {
+  Result<proto::VolumeView> view = co_await operation.context.records.read_view(root.volume_id());
+  const auto key = std::ranges::find(root.keys(), root.key_id(), &proto::WrappedKey::id);
+  if (!view.is_ok() || key == root.keys().end() ||
+      view->volume().log_key().master_key_id() == key->master_key_id()) {
+    co_return view.get_status();
+  }
+  *view->mutable_volume()->mutable_log_key() = *key;
+  Transaction transaction;
+  co_return co_await commit_volume(operation, *view, std::move(transaction));
 }
 
 // Returns whether the volume has keys, once its root shows that they need only that master key.
@@ -66,8 +122,12 @@ Future<Result<bool>> try_rotate_volume(Operation& operation, const VolumeRotatio
       co_await context.records.read_volume(rotation.volume_id);
   CO_RETURN_IF_ERROR(volume);
   // Its keys under the new master key would stay in the drives' freed space.
-  if (volume->master_key_id() != 0 && is_awaiting_removal(context, *volume)) {
-    co_return Status(ErrorCode::kTimeout, "its deletion has not finished");
+  if (volume->master_key_id() != 0 && volume->root_commit_number() != 0) {
+    const Result<bool> is_awaiting_removal = co_await check_awaiting_removal(context, *volume);
+    CO_RETURN_IF_ERROR(is_awaiting_removal);
+    if (*is_awaiting_removal) {
+      co_return Status(ErrorCode::kTimeout, "its deletion has not finished");
+    }
   }
   // The creation of a clone can add keys until it is complete.
   if (volume->root_commit_number() == 0 ||
@@ -110,6 +170,8 @@ Future<Result<bool>> try_rotate_volume(Operation& operation, const VolumeRotatio
   if (!changes.stored_keys().empty()) {
     co_return Status(ErrorCode::kConflict, "a concurrent rotation may have changed its root first");
   }
+  const Status copy_status = co_await store_log_key(operation, *root);
+  CO_RETURN_IF_ERROR(copy_status);
   co_return true;
 }
 

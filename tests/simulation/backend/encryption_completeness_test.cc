@@ -68,6 +68,46 @@ TEST_F(EncryptionCompletenessTest, RotationDoesNotWrapTheKeysOfADeletedVolume) {
   EXPECT_EQ(response.volume_count(), 0);
 }
 
+TEST_F(EncryptionCompletenessTest, RotationDoesNotWrapTheKeysOfADeletedImageAndItsClone) {
+  create_image("image");
+  attach_new_clone("clone", "image");
+  delete_volume("clone");
+  apply_command(&Manager::delete_image, "image");
+  delete_volume("source");
+  key_source->add_key();
+  const admin::v1::RotateMasterKeyResponse response = rotate_master_key();
+  EXPECT_THAT(response.problems(), testing::IsEmpty());
+  EXPECT_EQ(response.volume_count(), 0);
+}
+
+TEST_F(EncryptionCompletenessTest, RotationCoversADeletedVolumeWhoseCloneHasNoRecord) {
+  create_snapshot("source@a");
+  require_success(
+      get_status(run_command(&Manager::create_volume, make_clone_request("clone", "source@a"))));
+  simulator.run_for(5s);
+  Transaction loss{.mutations = {{make_volume_key(read_record("clone").id()), std::nullopt},
+                                 {make_name_key("clone"), std::nullopt}}};
+  SimulatedMetadataStore store(cluster->get_metadata_server(), cluster->get_operator_loop());
+  ASSERT_OK(get_status(simulator.run_until_ready(store.commit(std::move(loss)))));
+  delete_volume("source");
+  key_source->add_key();
+  EXPECT_THAT(rotate_master_key().problems(), testing::IsEmpty());
+}
+
+TEST_F(EncryptionCompletenessTest, RotationCoversTheRecordsCopyOfTheKey) {
+  ASSERT_TRUE(wait_until([&] { return read_record("source").has_log_key(); }));
+  const std::uint64_t new_id = key_source->add_key();
+  EXPECT_THAT(rotate_master_key().problems(), testing::IsEmpty());
+  EXPECT_EQ(read_record("source").log_key().master_key_id(), new_id);
+}
+
+TEST_F(EncryptionCompletenessTest, EncryptionWaitsForADeletedImage) {
+  create_plaintext_volume();
+  create_image("image", "plain");
+  apply_command(&Manager::delete_image, "image");
+  ASSERT_OK(get_status(simulator.run_until_ready(start_encryption())));
+}
+
 TEST_F(EncryptionCompletenessTest, SalvageWrapsItsKeysWithThePresentActiveKey) {
   lose_both_copies("source");
   simulator.run_for(1s);
