@@ -13,6 +13,7 @@
 #include "manager/volumes/root_changes.h"
 #include "manager/volumes/volume_deletion.h"
 #include "metadata/lease/root_lease_transitions.h"
+#include "proto/stripe_root_service.pb.h"
 
 namespace twinblk {
 namespace {
