@@ -1,0 +1,17 @@
+# A vhost-user guest of an ended export hung
+
+Found by an independent tester (a model), whose part was the frontends. The script is `ended_export_hangs_guest.py`. Its
+read neither completed nor failed after a forced attach elsewhere.
+
+## Cause
+
+The host closed the connection after 10 ms, and a disconnected QEMU leaves its requests in the rings.
+
+## Fix
+
+The ended export stays, and fails every request, while a vhost-user guest is connected. The guest still hangs if its
+host restarts, the volume is deleted, or a later export of that volume ends on the same host.
+
+## Test
+
+`test_requests_of_a_fenced_guest_fail`. It fails on 4020294.
