@@ -64,6 +64,14 @@ bool has_ending_reference(const ManagerContext& context, std::uint64_t volume_id
          std::ranges::any_of(context.cache.get_volumes(), is_flattened_clone);
 }
 
+// Nothing can read a deleted volume without references, so it needs no key.
+Future<Result<bool>> check_unreferenced(ManagerContext& context, proto::VolumeRecord volume) {
+  const Result<proto::Root> root =
+      co_await read_volume_root(context, volume.id(), volume.root_group_id());
+  CO_RETURN_IF_ERROR(root);
+  co_return root->is_tombstone() || root->reference_count() == 0;
+}
+
 // True for a deleted volume whose record goes without any command. Nothing can come to use it
 // again.
 Future<Result<bool>> check_awaiting_removal(ManagerContext& context, proto::VolumeRecord volume) {
@@ -97,10 +105,7 @@ Future<Result<bool>> check_awaiting_removal(ManagerContext& context, proto::Volu
     co_return true;
   }
   // The reference of a clone whose record a restore has lost stays for good.
-  const Result<proto::Root> root =
-      co_await read_volume_root(context, volume.id(), volume.root_group_id());
-  CO_RETURN_IF_ERROR(root);
-  co_return root->is_tombstone() || root->reference_count() == 0;
+  co_return co_await check_unreferenced(context, volume);
 }
 
 // A salvage after the loss of the root unwraps the record's copy of its own key.
@@ -127,6 +132,11 @@ Future<Result<bool>> try_rotate_volume(Operation& operation, const VolumeRotatio
     const Result<bool> is_awaiting_removal = co_await check_awaiting_removal(context, *volume);
     CO_RETURN_IF_ERROR(is_awaiting_removal);
     if (*is_awaiting_removal) {
+      const Result<bool> is_unreferenced = co_await check_unreferenced(context, *volume);
+      CO_RETURN_IF_ERROR(is_unreferenced);
+      if (*is_unreferenced) {
+        co_return false;
+      }
       co_return Status(ErrorCode::kTimeout, "its deletion has not finished");
     }
   }
