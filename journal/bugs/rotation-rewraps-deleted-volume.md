@@ -21,3 +21,5 @@ leave a record that needs a deleted key.
 ## Cost
 
 A rotation just after a deletion takes up to 20 s longer, or asks to be repeated.
+
+The [review](key-and-backup-fix-review.md) narrowed this wait: a volume without references is skipped.

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import grpc
 
+from known_bugs import expect_known_bug
 from local_cluster import MIB, LocalCluster, run_twinblk, wait_until
 from test_access_control import connect_as, create_client_config, is_closed_within
 from test_security import install_certificate, replace_authorities
@@ -66,6 +67,30 @@ def test_manager_keeps_its_revocations_when_it_restarts_on_an_emptied_etcd(
         assert "are revoked" in run_twinblk(*command, config=config, expected_exit_code=1).stderr
     cluster.run("metadata", "restore")
     assert cluster.run_json("certificate", "list-revoked") == [{"name": "former"}]
+
+
+def test_manager_that_missed_a_revocation_refuses_the_name_on_an_emptied_etcd(
+    unstarted_cluster: LocalCluster
+) -> None:
+    cluster = unstarted_cluster
+    cluster.start("--managers", 2)
+    cluster.create_volume(MIB, "kept")
+    config = create_client_config(cluster, "former", "admin")
+    cluster.kill_nodes(["manager0"])
+    cluster.run("certificate", "revoke", "former")
+    cluster.kill_nodes(["etcd0", "manager1"])
+    cluster.erase_data_directory("etcd0")
+    cluster.start_node("etcd0")
+    cluster.start_node("manager0")
+    wait_until(lambda: "metadata restore" in cluster.run("status", expected_exit_code=None).stdout,
+               "the manager knows of the loss")
+    query = run_twinblk("status", config=config, expected_exit_code=None)
+    cluster.run("metadata", "restore")
+    assert "are revoked" in run_twinblk("volume", "delete", "kept", config=config,
+                                        expected_exit_code=1).stderr
+    assert list_volume_names(cluster) == ["kept"]
+    with expect_known_bug("revoked_admin_restores_metadata"):
+        assert "are revoked" in query.stderr
 
 
 def test_name_that_only_the_stored_list_has_is_reinstated(cluster: LocalCluster) -> None:
