@@ -12,6 +12,9 @@ The host closed the connection after 10 ms, and a disconnected QEMU leaves its r
 The ended export stays, and fails every request, while a vhost-user guest is connected. The guest still hangs if its
 host restarts, the volume is deleted, or a later export of that volume ends on the same host.
 
+It accepts no new vhost-user connection. The first version kept that socket, which an existing test of an aborted
+migration noticed.
+
 ## Test
 
 `test_requests_of_a_fenced_guest_fail`. It fails on 4020294.

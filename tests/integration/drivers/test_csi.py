@@ -218,7 +218,7 @@ def test_block_volume_grows_and_is_never_formatted(plugins: Plugins) -> None:
 def test_read_only_publication_keeps_the_mount_flags(plugins: Plugins) -> None:
     controller, node, _ = plugins
     flags = ["nosuid", "nodev", "noexec"]
-    volume = CsiVolume(controller, EXT4 | {"mount": EXT4["mount"] | {"mount_flags": flags}})
+    volume = CsiVolume(controller, {**EXT4, "mount": {"mount_flags": flags}})
     target = volume.publish_on_node(node, is_read_only=True)
     options = run_program("findmnt", "--noheadings", "--output", "VFS-OPTIONS", target).stdout
     volume.remove_from_node(node)

@@ -49,12 +49,14 @@ def test_saved_guest_sees_growth_after_its_restore(
     volume = cluster.create_volume(64 * MIB).attach("host0")
     directory = tmp_path_factory.mktemp("m")
     arguments, state_path = volume.qemu_vhost_user_arguments, directory / "state"
-    with MonitoredGuest(arguments, directory / "first", is_incoming=False) as guest:
+    guest = MonitoredGuest(arguments, directory / "first", is_incoming=False)
+    with guest:
         guest.execute_qmp("stop")
         guest.execute_qmp("migrate", {"uri": f"exec:cat >{state_path}"})
         guest.wait_for_migration_status("completed")
     cluster.run("volume", "update", volume.name, "--size", GIB)
-    with MonitoredGuest(arguments, directory / "second", is_incoming=True) as guest:
+    guest = MonitoredGuest(arguments, directory / "second", is_incoming=True)
+    with guest:
         guest.execute_qmp("migrate-incoming", {"uri": f"exec:cat {state_path}"})
         guest.wait_for_migration_status("completed")
         guest.execute_qmp("cont")

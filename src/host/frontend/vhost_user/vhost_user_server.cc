@@ -39,7 +39,10 @@ class Server final : public Export {
   }
   // A disconnected QEMU leaves its requests in the rings.
   bool has_dependent_guest() const override { return connection_count_ > 0; }
-  void notify_end() override { shared_.has_ended = true; }
+  void notify_end() override {
+    shared_.has_ended = true;
+    listener_.reset();
+  }
 
   Status start_listening(const std::filesystem::path& socket_path,
                          std::optional<gid_t> socket_group) {
