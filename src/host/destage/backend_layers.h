@@ -37,9 +37,9 @@ class BackendLayers {
                           const CommitQueue& commit_queue);
 
  private:
-  CloneVolume* clone_ = nullptr;
-  bool is_parent_dropped_ =
-      false;  // The record may list it for longer than the root.  // Null without a parent.
+  CloneVolume* clone_ = nullptr;  // Null without a parent.
+  // The record may list the parent for longer than the root.
+  bool is_parent_dropped_ = false;
   CacheView* cache_ = nullptr;
 };
 

@@ -10,6 +10,7 @@
 namespace twinblk {
 namespace {
 
+constexpr Duration kLossConfirmationDelay = std::chrono::seconds(1);
 // Guest requests run between slices, which take about 10 microseconds.
 constexpr std::size_t kExtentsPerSlice = 32;
 constexpr std::size_t kListedExtentsPerSlice = 256;
@@ -72,10 +73,12 @@ Future<Result<std::vector<Extent>>> SpanReader::read_round(std::uint64_t max_io_
   co_return std::move(round);
 }
 
-// The copies may be damaged in different blocks of one record.
+// The copies may be damaged in different blocks of one record. Only one extent has failed for the
+// whole timeout, so a block counts as lost only if its own read fails again after a delay.
 Future<Result<std::vector<Extent>>> SpanReader::read_damaged_extents(
     std::span<const DirtyExtent> extents) {
   std::vector<Extent> round;
+  std::vector<std::pair<std::size_t, DirtyExtent>> failed_blocks;  // By index in `round`.
   for (const DirtyExtent& extent : extents) {
     Result<std::vector<Extent>> whole = co_await read_extents(std::span(&extent, 1));
     if (!is_log_damage(whole.get_status())) {
@@ -86,13 +89,25 @@ Future<Result<std::vector<Extent>>> SpanReader::read_damaged_extents(
     for (std::uint64_t block = extent.range.first; block < extent.range.get_end(); ++block) {
       const DirtyExtent part{{block, 1}, extent.sequence};
       Result<Extent> data = co_await read_backlog_extent(part);
-      const ErrorCode code = data.get_status().get_code();
-      if (code == ErrorCode::kCorruption ||
-          (code == ErrorCode::kIoError && loss_policy_ == LossPolicy::kUnreadableBlocks)) {
+      if (is_log_damage(data.get_status())) {
+        failed_blocks.emplace_back(round.size(), part);
         data = Extent{.range = part.range, .is_lost = true};
       }
       CO_RETURN_IF_ERROR(data);
       round.push_back(*std::move(data));
+    }
+  }
+  if (!failed_blocks.empty()) {
+    co_await scope_.context.loop.sleep_for(kLossConfirmationDelay);
+  }
+  for (const auto& [index, part] : failed_blocks) {
+    Result<Extent> data = co_await read_backlog_extent(part);
+    const ErrorCode code = data.get_status().get_code();
+    if (code != ErrorCode::kCorruption &&
+        (code != ErrorCode::kIoError || loss_policy_ != LossPolicy::kUnreadableBlocks)) {
+      unreadable_extent_ = part;
+      CO_RETURN_IF_ERROR(data);
+      round[index] = *std::move(data);
     }
   }
   co_return std::move(round);

@@ -181,7 +181,8 @@ Future<> read_record(LogState& state, LogEntry entry, BlockRange range,
     }
     const Status& status = data.get_status();
     data = make_record_error(status.get_code(), entry.key, status.get_message());
-  } else if (range == entry.slot.get_header().range && state.index.is_damaged(entry.key) &&
+  } else if (entry.slot.type != EntryType::kLost && range == entry.slot.get_header().range &&
+             state.index.is_damaged(entry.key) &&
              state.index.find_slot(entry.key)->page == entry.slot.page) {
     state.index.mark_intact(entry.key);
   }

@@ -38,6 +38,17 @@ BlockChecksums extract_checksums(const Result<Buffer>& header_page, const Segmen
   return {checksums.begin(), checksums.end()};
 }
 
+Future<Result<BlockData>> read_whole_record(EventLoop& loop, Device& device, RecordSlot slot) {
+  const Result<Buffer> bytes = co_await read_pages(device, slot.page, slot.block_count);
+  CO_RETURN_IF_ERROR(bytes);
+  std::optional<BlockData> data = co_await verify_digest_in_slices(loop, *bytes, slot);
+  if (!data) {
+    co_return make_error(ErrorCode::kCorruption, "page={} does not have digest={:#010x}", slot.page,
+                         slot.digest);
+  }
+  co_return *std::move(data);
+}
+
 // Reads a chunk one page at a time, with zeroes in place of each unreadable page.
 Future<Result<Buffer>> salvage_pages(Device& device, std::uint64_t first_page,
                                      std::uint64_t page_count,
@@ -77,39 +88,52 @@ Future<std::optional<BlockData>> verify_digest_in_slices(EventLoop& loop, Buffer
 
 Future<Result<BlockData>> read_record_data(EventLoop& loop, Device& device, SegmentIdentity segment,
                                            RecordSlot slot, BlockRange range) {
-  if (slot.type == EntryType::kLost) {
+  // A replay leaves the pages of a damaged record in place, so its intact blocks remain readable.
+  if (slot.type == EntryType::kLost &&
+      (slot.header_distance == 0 ||
+       std::uint64_t{slot.page} + slot.block_count > segment.end_page)) {
     co_return make_error(ErrorCode::kCorruption,
                          "the data was unreadable when it was relocated or replayed");
   }
   const std::uint64_t offset = range.first - slot.first_block;
-  if (range.count < slot.block_count && slot.block_count > kMaxWholeReadBlocks &&
-      slot.header_distance > 0) {
-    Future<Result<Buffer>> header_read = read_pages(device, slot.page - slot.header_distance, 1);
-    const Result<Buffer> bytes = co_await read_pages(device, slot.page + offset, range.count);
-    const Result<Buffer> header_page = co_await header_read;
-    CO_RETURN_IF_ERROR(bytes);
-    const BlockChecksums checksums = extract_checksums(header_page, segment, slot);
-    if (!checksums.empty()) {
-      const RecordSlot part{
-          .digest = compute_digest(std::span(checksums).subspan(offset, range.count)),
-          .key_id = slot.key_id};
-      std::optional<BlockData> data = co_await verify_digest_in_slices(loop, *bytes, part);
-      if (!data) {
-        co_return make_error(ErrorCode::kCorruption, "a block from page={} on fails its checksum",
-                             slot.page + offset);
-      }
-      co_return *std::move(data);
+  const bool has_block_checksums = range.count < slot.block_count && slot.header_distance > 0;
+  Status error;
+  if (!has_block_checksums || slot.block_count <= kMaxWholeReadBlocks) {
+    const Result<BlockData> data = co_await read_whole_record(loop, device, slot);
+    if (data.is_ok()) {
+      co_return data->get_slice(offset, range.count);
     }
-    COUNT_PROBE("log.read_without_batch_header");
+    if (!has_block_checksums) {
+      co_return data.get_status();
+    }
+    error = data.get_status();
   }
-  const Result<Buffer> bytes = co_await read_pages(device, slot.page, slot.block_count);
+  Future<Result<Buffer>> header_read = read_pages(device, slot.page - slot.header_distance, 1);
+  const Result<Buffer> bytes = co_await read_pages(device, slot.page + offset, range.count);
+  const Result<Buffer> header_page = co_await header_read;
   CO_RETURN_IF_ERROR(bytes);
-  const std::optional<BlockData> data = co_await verify_digest_in_slices(loop, *bytes, slot);
-  if (!data) {
-    co_return make_error(ErrorCode::kCorruption, "page={} does not have digest={:#010x}", slot.page,
-                         slot.digest);
+  const BlockChecksums checksums = extract_checksums(header_page, segment, slot);
+  if (!checksums.empty()) {
+    const RecordSlot part{
+        .digest = compute_digest(std::span(checksums).subspan(offset, range.count)),
+        .key_id = slot.key_id};
+    std::optional<BlockData> data = co_await verify_digest_in_slices(loop, *bytes, part);
+    if (!data) {
+      co_return make_error(ErrorCode::kCorruption, "a block from page={} on fails its checksum",
+                           slot.page + offset);
+    }
+    co_return *std::move(data);
   }
-  co_return data->get_slice(offset, range.count);
+  COUNT_PROBE("log.read_without_batch_header");
+  if (error.is_ok()) {
+    const Result<BlockData> data = co_await read_whole_record(loop, device, slot);
+    if (data.is_ok()) {
+      co_return data->get_slice(offset, range.count);
+    }
+    error = data.get_status();
+  }
+  // The blocks may prove intact once the header is readable.
+  co_return header_page.is_ok() ? error : header_page.get_status();
 }
 
 Future<Result<EntryList>> read_summary(Device& device, SegmentIdentity segment) {

@@ -44,7 +44,11 @@ def test_volume_without_root_is_refused_and_new_volumes_work_after_abandon(
     with connect_nbd(volume.nbd_uri) as guest:
         with pytest.raises(nbd.Error, match="Input/output error"):
             guest.pread(4096, 4096)
-    assert "root" in cluster.run("volume", "salvage", volume.name, expected_exit_code=1).stderr
+    copy = cluster.run_json("volume", "salvage", volume.name)
+    assert copy["unreadable_bytes"] == 16 * MIB - 4096
+    copy_uri = cluster.run_json("volume", "attach", copy["name"], "--host", "host1")["nbd_uri"]
+    verify_bytes(copy_uri, b"b" * 4096 + bytes(16 * MIB - 4096))
+    cluster.run("volume", "detach", copy["name"])
     volume.detach()
     for report in cluster.run_json("volume", "list"):
         cluster.run("volume", "delete", report["name"])
