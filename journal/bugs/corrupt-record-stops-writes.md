@@ -9,7 +9,7 @@ with its overwrite, and a span ends at a snapshot.
 
 **Fix.** A map entry has a third state without data, *lost*, whose reads fail. Once the record has failed its checksum on
 every copy for 10 s, the span reads it block by block from both copies, and commits only the blocks that neither has as
-lost. `volume show` names them while that lease lasts, `volume check` counts them, and `volume salvage` lists them.
+lost. `volume show` names them, `volume check` counts them, and `volume salvage` lists them.
 
 Marking a block is final, so a device error is treated differently: it must last for 5 minutes, while each copy's device
 completes other reads. A host without a device answered a read with the error of its failed start, which can be

@@ -142,6 +142,7 @@ Future<> Destager::destage_continuously() {
   TimePoint dirty_time = loop_.get_time();  // No record above due_sequence is older.
   Sequence end{};                           // Of the latest span.
   LossPolicy loss_policy = LossPolicy::kNone;
+  co_await damage_.verify_lost_ranges(contents_.get_backend());
   while (!scope_.is_ended) {
     const Sequence destaged = index_.get_destaged_sequence();
     const TimePoint due_time = dirty_time + scope_.context.options.destage_delay;
@@ -276,6 +277,7 @@ Future<Status> Destager::commit_span(SpanReader& span, Sequence end) {
     CO_RETURN_IF_ERROR(extents);
     write = write_extents(*std::move(extents));
   }
+  co_await damage_.publish_lost_ranges();
   if (scope_.is_ended) {
     co_return Status(ErrorCode::kUnavailable, "the lease has ended");
   }

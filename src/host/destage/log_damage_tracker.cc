@@ -15,8 +15,65 @@ constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
 // For how long every read must have failed before a block is marked as lost.
 constexpr Duration kCorruptionTimeout = std::chrono::seconds(10);
 constexpr Duration kDeviceErrorTimeout = std::chrono::minutes(5);
+constexpr Duration kPublicationTimeout = std::chrono::seconds(2);
+constexpr Duration kPublicationRetryInterval = std::chrono::seconds(1);
+// The last range of a record also covers all further ones.
+constexpr int kMaxRecordedRangeCount = 64;
+constexpr std::uint64_t kMaxVerifiedBlockCount = 256;
 
 }  // namespace
+
+LogDamageTracker::LogDamageTracker(LeaseScope& scope, const DirtyIndex& index,
+                                   std::function<bool()> is_log_available)
+    : scope_(scope), index_(index), is_log_available_(std::move(is_log_available)) {
+  for (const proto::LostRange& range : scope_.metadata.get_record().lost_ranges()) {
+    lost_ranges_.push_back({range.first_block(), range.block_count()});
+  }
+  lost_ranges_ = merge_ranges(std::move(lost_ranges_));
+  stored_ranges_ = lost_ranges_;
+}
+
+Future<> LogDamageTracker::verify_lost_ranges(BackendVolume& backend) {
+  const std::vector<BlockRange> ranges = lost_ranges_;
+  for (const BlockRange range : ranges) {
+    if (range.count <= kMaxVerifiedBlockCount) {
+      const Result<std::vector<Extent>> extents = co_await backend.read(range);
+      if (extents.is_ok()) {
+        std::erase(lost_ranges_, range);
+      }
+    }
+  }
+  co_await publish_lost_ranges();
+}
+
+Future<> LogDamageTracker::store_lost_ranges() {
+  while (stored_ranges_ != lost_ranges_ && !scope_.is_ended) {
+    const std::vector<BlockRange> ranges = lost_ranges_;
+    proto::UpdateLeaseRequest request;
+    auto& recorded_ranges = *request.mutable_set_lost_ranges()->mutable_ranges();
+    for (const BlockRange& range : ranges) {
+      if (recorded_ranges.size() < kMaxRecordedRangeCount) {
+        recorded_ranges.Add()->set_first_block(range.first);
+      }
+      proto::LostRange& last = *recorded_ranges.rbegin();
+      last.set_block_count(range.get_end() - last.first_block());
+    }
+    const auto record = co_await scope_.update_lease(std::move(request), Sequence{0});
+    if (record.is_ok()) {
+      stored_ranges_ = ranges;
+    } else {
+      co_await scope_.context.loop.sleep_for(kPublicationRetryInterval);
+    }
+  }
+}
+
+Future<> LogDamageTracker::publish_lost_ranges() {
+  if (stored_ranges_ != lost_ranges_ && !publication_.is_pending()) {
+    publication_ = store_lost_ranges();
+    Future<> timer = scope_.context.loop.sleep_for(kPublicationTimeout);
+    co_await wait_for_any(publication_, timer);
+  }
+}
 
 Future<Status> LogDamageTracker::read_needed_parts(DirtyExtent extent, bool may_skip_overwritten) {
   DirtyExtents parts{extent};

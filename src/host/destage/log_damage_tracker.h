@@ -13,25 +13,33 @@ class LogDamageTracker {
  public:
   // `is_log_available` is true while every copy of a damaged record answers with a readable device.
   LogDamageTracker(LeaseScope& scope, const DirtyIndex& index,
-                   std::function<bool()> is_log_available)
-      : scope_(scope), index_(index), is_log_available_(std::move(is_log_available)) {}
+                   std::function<bool()> is_log_available);
 
+  // Call it before the first span. It drops the recorded ranges that `backend` can read, as after a
+  // revert or an interrupted commit.
+  Future<> verify_lost_ranges(BackendVolume& backend);
   // Repeats only the read of `extent`, which has failed with `status`, and keeps `status` current.
   // Completes with the policy of the next span. That span must reach the last committed record or
   // the next snapshot if is_log_damage(status), because the extent may have been overwritten.
   Future<LossPolicy> wait_for_extent(DirtyExtent extent, Status& status);
   // Call with the extents of each round.
   void record_writes(const std::vector<Extent>& extents);
-  // An error while a block that this lease has marked as lost is not overwritten.
+  // Call it before a commit. Changed ranges are stored in the volume's record, and this waits for
+  // that for a limited time.
+  Future<> publish_lost_ranges();
+  // An error while a block that is marked as lost is not overwritten.
   Status get_loss_status() const;
 
  private:
   Future<Status> read_needed_parts(DirtyExtent extent, bool may_skip_overwritten);
+  Future<> store_lost_ranges();
 
   LeaseScope& scope_;
   const DirtyIndex& index_;
   std::function<bool()> is_log_available_;
-  std::vector<BlockRange> lost_ranges_;  // Sorted and disjoint.
+  std::vector<BlockRange> lost_ranges_;    // Sorted and disjoint.
+  std::vector<BlockRange> stored_ranges_;  // As of the last update of the record.
+  Future<> publication_;
 };
 
 }  // namespace twinblk

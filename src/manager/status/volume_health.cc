@@ -34,6 +34,14 @@ class VolumeAssessor {
     for (const proto::Fragment& fragment : volume_.fragments()) {
       check_fragment(fragment);
     }
+    if (!volume_.lost_ranges().empty()) {
+      add_problem(RedundancyLevel::kCritical,
+                  fmt::format("range_count={} from offset_bytes={} on was unreadable on every copy "
+                              "of the write log, and fails its reads until it is overwritten; "
+                              "`twinblk volume salvage {}` lists the ranges",
+                              volume_.lost_ranges_size(),
+                              volume_.lost_ranges(0).first_block() * kBlockSize, volume_.name()));
+    }
     check_holder();
     return std::move(health_);
   }

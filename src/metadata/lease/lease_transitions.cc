@@ -539,6 +539,9 @@ Status apply_lease_update(proto::VolumeRecord& record, const Request& request,
   if (request.has_set_observed_end()) {
     record_observed_end(record, request.set_observed_end());
   }
+  if (request.has_set_lost_ranges()) {
+    *record.mutable_lost_ranges() = request.set_lost_ranges().ranges();
+  }
   if (request.has_set_refusal()) {
     record.set_refusal(request.set_refusal().refusal());
   }

@@ -143,6 +143,50 @@ TEST_F(UnreadableRecordTest, CopiesThatAreCorruptInDifferentBlocksLoseNothing) {
   }
 }
 
+TEST_F(UnreadableRecordTest, SmallRecordThatIsCorruptInDifferentBlocksLosesNothing) {
+  start_cluster();
+  ASSERT_OK(run_operation(get_guest(*owner).write_blocks({0, 2}, kMarkedValue)));
+  corrupt_marked_page(*owner, 0);
+  corrupt_marked_page(*mirror, 1);
+  ASSERT_OK(run_operation(destage_volume()));
+  EXPECT_EQ(read_backend_block(0), kMarkedValue);
+  EXPECT_EQ(read_backend_block(1), kMarkedValue);
+}
+
+TEST_F(UnreadableRecordTest, ReplayedRecordLosesOnlyTheBlockThatIsCorruptOnBothCopies) {
+  constexpr BlockRange kRange{0, 32};
+  start_cluster();
+  ASSERT_OK(run_operation(get_guest(*owner).write_blocks(kRange, kMarkedValue)));
+  ASSERT_OK(write_block(*owner, kMarkedBlock, 1));
+  simulator->run_for(1s);
+  for (SimulatedNode* host : {owner, mirror}) {
+    cluster->crash_node(*host, CrashMode::kProcessKill);
+    corrupt_marked_page(*host, 31);
+    corrupt_marked_page(*host, host == owner ? 3 : 20);
+  }
+  cluster->start_node(*owner);
+  cluster->start_node(*mirror);
+  ASSERT_OK(run_operation(destage_volume()));
+  for (std::uint64_t block = 0; block < 31; ++block) {
+    EXPECT_EQ(read_backend_block(block), kMarkedValue);
+  }
+  EXPECT_EQ(get_read_error(*owner, 31), ErrorCode::kCorruption);
+}
+
+TEST_F(UnreadableRecordTest, LostBlockIsCriticalAcrossLeasesUntilItIsOverwritten) {
+  start_cluster();
+  ASSERT_NO_FATAL_FAILURE(write_corrupt_record());
+  ASSERT_OK(run_operation(detach_volume()));
+  ASSERT_TRUE(simulator->run_until([&] { return read_record().lease().host().empty(); }, kTimeout));
+  ASSERT_OK(run_operation(cluster->wait_for_health("critical", kTimeout)));
+  ASSERT_OK(run_operation(attach_volume(*mirror)));
+  simulator->run_for(5s);
+  EXPECT_THAT(get_problem(), HasSubstr(fmt::format("offset_bytes={}", kMarkedBlock * kBlockSize)));
+  ASSERT_OK(write_block(*mirror, kMarkedBlock, 3));
+  ASSERT_OK(run_operation(destage_volume()));
+  ASSERT_OK(wait_for_full_health());
+}
+
 TEST_F(UnreadableRecordTest, DevicesThatFailAllReadsForLongLoseNothing) {
   options.destage_delay = 1s;
   start_cluster();
