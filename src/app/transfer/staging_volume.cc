@@ -51,7 +51,7 @@ Result<std::string> replace_other_attempts(TransferSession& session, const std::
   }
   std::string own_name = prefix + compute_name_part(attempt_key);
   while (refused_names.contains(own_name)) {
-    own_name = prefix + compute_name_part(own_name);
+    own_name = fmt::format("{}{}", prefix, compute_name_part(own_name));
   }
   for (const api::Volume& volume : page->volumes()) {
     if (volume.name().starts_with(prefix) && is_staging_name(volume.name()) &&

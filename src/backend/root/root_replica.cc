@@ -255,7 +255,9 @@ Future<Status> RootReplica::merge_slots(const SlotList& slots) {
     return write;
   }
   for (auto& [volume_id, slot] : merged_slots) {
-    if ((slots_[volume_id] = std::move(slot)).root_epoch() == to_integer(kTombstoneEpoch)) {
+    const bool is_tombstone = slot.root_epoch() == to_integer(kTombstoneEpoch);
+    slots_[volume_id] = std::move(slot);
+    if (is_tombstone) {
       tombstone_stored_.notify_all();
     }
   }

@@ -54,8 +54,8 @@ def test_server_runs_without_drives_that_lost_their_label_or_shrank(
         return sorted(drive["state"] for drive in cluster.run_json("drive", "list", "storage0"))
 
     wait_until(lambda: list_states() == ["missing", "missing", "up"], "one drive serves")
-    with (directory / "drive1.device").open("rb") as drive:
-        assert drive.read(MIB // 16) == b"x" * (MIB // 16)
+    with (directory / "drive1.device").open("rb") as file:
+        assert file.read(MIB // 16) == b"x" * (MIB // 16)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="a private mount namespace needs root")
