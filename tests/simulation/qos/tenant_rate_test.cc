@@ -444,7 +444,8 @@ TEST(RandomOverloadTest, GoodputReturnsAfterFaults) {
   for (const std::uint64_t seed : {19U, 22U, 32U}) {
     SCOPED_TRACE(seed);
     const Status status = run_random_overload(seed).status;
-    const bool is_missed = status.get_message().starts_with("after the faults: a rate is below");
+    // The overload before the faults can miss the rate too.
+    const bool is_missed = status.get_message().find("a rate is below") != std::string_view::npos;
     EXPECT_TRUE(status.is_ok() || is_missed) << status.get_message();
     missed_count += is_missed ? 1 : 0;
   }

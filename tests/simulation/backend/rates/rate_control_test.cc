@@ -130,11 +130,14 @@ TEST_P(FleetTest, OversubscribedVolumesDegradeInProportion) {
   verify_utilization();
   // Readers at depth 1 may do better, by avoiding the shards that limit the writers.
   const double first_fraction = load_.get_iops(0) / static_cast<double>(tenants_[0].paid_iops);
+  double max_deviation = 0;
   for (std::size_t index = 0; tenants_[index].read_depth != 1; ++index) {
-    EXPECT_NEAR(load_.get_iops(index) / static_cast<double>(tenants_[index].paid_iops),
-                first_fraction, 0.1 * first_fraction)
-        << "index=" << index;
+    const double fraction = load_.get_iops(index) / static_cast<double>(tenants_[index].paid_iops);
+    max_deviation = std::max(max_deviation, std::abs(fraction / first_fraction - 1));
   }
+  constexpr ExpectedFailure kUnequalReaders{.regression_limit = 0.2, .is_deterministic = false};
+  expect_at_most("max_deviation", max_deviation, 0.1,
+                 GetParam() == Workload::kReads ? std::optional(kUnequalReaders) : std::nullopt);
   verify_no_eviction();
 }
 

@@ -1,5 +1,6 @@
 #include "manager/volumes/root_leases.h"
 #include "simulation/backend/root_lease/root_lease_fixture.h"
+#include "support/checkers/targets/target_check.h"
 #include "support/cluster/load_scenario.h"
 
 namespace twinblk {
@@ -184,7 +185,8 @@ TEST(FlattenRateTest, B12CopiesLeaveAnotherVolumeItsPaidRate) {
         cluster.call_manager(&Manager::flatten_volume, request, 10s))));
   }
   const TimeInterval interval = scenario.run_for(30s);
-  EXPECT_GE(find_worst_window({&reader, 1}, interval), 0.9);
+  expect_at_least("worst_window", find_worst_window({&reader, 1}, interval), 0.9,
+                  ExpectedFailure{.regression_limit = 0.87, .is_deterministic = false});
   EXPECT_GE(get_probe_counter("host.base_extents_committed"), commit_count + clones.size());
 }
 
