@@ -16,6 +16,8 @@ constexpr Duration kMinRoundInterval = 500ms;
 // So that a server that has started reports soon, a round follows a change of a group early.
 constexpr Duration kMinRoundGap = 50ms;
 constexpr Duration kDigestTimeout = 2s;
+// A lost drive stays a member until it is rebuilt, and the rebuild waits for up to two rounds.
+constexpr Duration kSuspendedDigestTimeout = 500ms;
 // A round that is this late shows that the process was paused.
 constexpr Duration kMaxRoundDelay = 1s;
 constexpr std::uint64_t kMaxConcurrentListingCount = 4;
@@ -66,6 +68,7 @@ class RepairService final : public ServerService {
   struct DigestQuery {
     proto::GetGroupDigestsRequest request;
     std::vector<std::pair<Comparison*, std::size_t>> destinations;  // With the member's index.
+    bool are_drives_suspended = true;
   };
 
   bool is_round_overdue() const { return context_.loop.get_time() > round_deadline_; }
@@ -107,8 +110,10 @@ RepairService::DigestResult RepairService::create_digests(
 
 // A group is compared as soon as its own members have answered, so a silent shard delays no other.
 Future<> RepairService::query_digests(Endpoint endpoint, const DigestQuery& query) {
-  auto call = context_.rpc_client.call<proto::GetGroupDigestsResponse>(endpoint, query.request,
-                                                                       {.timeout = kDigestTimeout});
+  const CallOptions options{.timeout = query.are_drives_suspended ? kSuspendedDigestTimeout
+                                                                  : kDigestTimeout};
+  auto call =
+      context_.rpc_client.call<proto::GetGroupDigestsResponse>(endpoint, query.request, options);
   const DigestResult response = co_await call;
   const bool is_valid =
       response.is_ok() && response->body.digests_size() == query.request.members_size();
@@ -141,6 +146,7 @@ Future<> RepairService::compare_members() {
           continue;
         }
         DigestQuery& query = queries[context_.groups.get_endpoint(peer_id)];
+        query.are_drives_suspended &= context_.groups.find_drive(peer_id)->is_suspended();
         auto& requested = *query.request.add_members();
         requested.set_drive_id(to_integer(peer_id));
         requested.set_group_id(to_integer(group_id));
