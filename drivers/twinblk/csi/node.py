@@ -92,9 +92,9 @@ class Node:
         require_fields(request, "volume_id", "staging_target_path", "volume_capability")
         name = parse_volume_id(request.volume_id)
         with self._pending.reserve_names(name):
-            self._stage_export(name, request)
+            self._stage_export(name, request, should_grow=True)
 
-    def _stage_export(self, name: str, request: Message) -> None:
+    def _stage_export(self, name: str, request: Message, should_grow: bool = False) -> None:
         path, capability = parse_path(request.staging_target_path), request.volume_capability
         check_capabilities([capability], StatusCode.FAILED_PRECONDITION)
         file_system_type = capability.mount.fs_type or FILE_SYSTEM_TYPES[0]
@@ -121,7 +121,8 @@ class Node:
             flags = ["nouuid" if file_system_type == "xfs" else "defaults",
                      *capability.mount.mount_flags, *(["ro"] if is_read_only else [])]
             mounts.run_program("mount", "-t", file_system_type, "-o", ",".join(flags), device, path)
-        mounts.grow_file_system(device)  # A clone may be larger than its source.
+        if should_grow:
+            mounts.grow_file_system(device)  # A clone may be larger than its source.
 
     def unstage_volume(self, request: Message) -> None:
         require_fields(request, "volume_id", "staging_target_path")

@@ -2,6 +2,7 @@
 
 import contextlib
 import threading
+import re
 import time
 import uuid
 from collections.abc import Iterator
@@ -17,7 +18,7 @@ from oslo_config import cfg
 from twinblk import protocol
 from twinblk.client import ApiError, Client, ignore_not_found
 from twinblk.openstack import HOST_KEY, PROTOCOL
-from twinblk.openstack.attachments import connect_host, disconnect_host
+from twinblk.openstack.attachments import connect_host, disconnect_host, has_export
 from twinblk.volumes import (
     CLONE_SNAPSHOT_PREFIX, GIB, abandon_clones, clone_volumes, delete_snapshot, fetch_capacity,
     parse_rates)
@@ -69,13 +70,17 @@ def list_reservations(volume: Any) -> set[str]:
     return {attachment.id for attachment in read_attachments(volume) if not attachment.connector}
 
 
+def find_unused_host(volume: Any) -> str | None:
+    """Returns the host that a failed or interrupted call may have left connected."""
+    host = db.volume_admin_metadata_get(get_admin_context(), volume.id).get(PENDING_HOST_KEY)
+    return None if host in list_connected_hosts(volume) else host
+
+
 def end_pending_connection(client: Client, volume: Any) -> None:
     """Undoes a failed or interrupted call. The caller has the volume's lock."""
-    context = get_admin_context()
-    if host := db.volume_admin_metadata_get(context, volume.id).get(PENDING_HOST_KEY):
-        if host not in list_connected_hosts(volume):
-            disconnect_host(client, volume.name, host)
-        db.volume_admin_metadata_delete(context, volume.id, PENDING_HOST_KEY)
+    if host := find_unused_host(volume):
+        disconnect_host(client, volume.name, host)
+    db.volume_admin_metadata_delete(get_admin_context(), volume.id, PENDING_HOST_KEY)
 
 
 def record_pending_connection(volume: Any, host: str) -> None:
@@ -137,10 +142,11 @@ class TwinblkDriver(driver.BaseVD):  # type: ignore[misc]
             raise exception.VolumeBackendAPIException(data=f"{error.code.name}: {error}") from error
 
     @contextlib.contextmanager
-    def _lock_connections(self, volume: Any) -> Iterator[Client]:
+    def _lock_connections(self, volume: Any, should_undo: bool = True) -> Iterator[Client]:
         with coordination.COORDINATOR.get_lock(f"twinblk-{volume.id}"), \
                 self._use_client() as client:
-            end_pending_connection(client, volume)
+            if should_undo:
+                end_pending_connection(client, volume)
             yield client
 
     def _call_method(self, method: str, **fields: Any) -> protocol.Message:
@@ -299,7 +305,7 @@ class TwinblkDriver(driver.BaseVD):  # type: ignore[misc]
         """Cinder runs one upload of a volume at a time, and reports none that a restart ends."""
         with ignore_not_found():
             for snapshot in list(client.iterate_snapshots(volume.name)):
-                if snapshot.snapshot.startswith(UPLOAD_SNAPSHOT_PREFIX):
+                if re.fullmatch(UPLOAD_SNAPSHOT_PREFIX + "[0-9a-f-]{36}", snapshot.snapshot):
                     for host in snapshot.attached_hosts:
                         client.call_method("DetachSnapshot", name=snapshot.name, host=host)
                     delete_snapshot(client, snapshot.name)
@@ -329,7 +335,9 @@ class TwinblkDriver(driver.BaseVD):  # type: ignore[misc]
                               initiator_data: Any = None) -> dict[str, Any]:
         reservations = list_reservations(volume)
         with self._lock_connections(volume) as client:
-            record_pending_connection(volume, connector[HOST_KEY])
+            # Cinder's older calls repeat this for a running guest, and store no connector.
+            if not has_export(client, volume.name, connector[HOST_KEY]):
+                record_pending_connection(volume, connector[HOST_KEY])
             export = connect_host(
                 client, volume.name, connector[HOST_KEY], list_migration_sources(volume))
             if reservations and not reservations & list_reservations(volume):
@@ -341,14 +349,15 @@ class TwinblkDriver(driver.BaseVD):  # type: ignore[misc]
 
     def terminate_connection(self, volume: Any, connector: dict[str, Any] | None,
                              **kwargs: Any) -> None:
-        with self._lock_connections(volume) as client:
+        # An undo can wait for the host that this call fences. remove_export follows, and undoes.
+        with self._lock_connections(volume, should_undo=False) as client:
             if connector is None:  # An administrator's forced detach from every host.
                 client.call_method("DetachVolume", name=volume.name)
                 return
             self.validate_connector(connector)
             # During a resize on one host, two records share the export.
             if list_connected_hosts(volume).count(connector[HOST_KEY]) <= 1:
-                disconnect_host(client, volume.name, connector[HOST_KEY])
+                disconnect_host(client, volume.name, connector[HOST_KEY], find_unused_host(volume))
 
     def create_export(self, context: Any, volume: Any, connector: Any) -> None:
         """initialize_connection creates the export."""

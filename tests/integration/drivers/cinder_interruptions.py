@@ -33,6 +33,8 @@ def run_action(driver: Any, action: str, volume: Any) -> None:
               cinder_driver, connect_host=connect_and_fail, copy_raw_image=refuse_calls)):
         if action == "connect":
             driver.initialize_connection(volume, {"twinblk_host": "host1"})
+        elif action == "undo":
+            driver.remove_export(volume._context, volume)
         elif action == "download":
             driver.copy_image_to_volume(volume._context, volume, images, "image")
         elif action == "upload":

@@ -107,6 +107,7 @@ class CsiVolume:
     def publish_on_node(self, node: CsiPlugin, is_read_only: bool = False) -> Path:
         self.attach_to_node(node)
         node.call_method("NodeStageVolume", **self.get_stage_fields(node))
+        assert (node.directory / "mappings" / self.id / "nbd_uri").exists()
         target = node.directory / f"target-{self.id}-{is_read_only}"
         node.call_method("NodePublishVolume", **self.get_stage_fields(node),
                          target_path=str(target), readonly=is_read_only)

@@ -92,9 +92,9 @@ def test_deleting_the_attachment_of_a_writing_source_fences_it(cinder: CinderSer
                 wait_until(has_written.is_set, "the source writes")
                 cinder.delete_attachment(source)
                 assert cinder.get_report(volume_id)["attached_host"] == "host1"
+                wait_until(writer.done, "the source is fenced")
                 verify_bytes(destination["connection_info"]["nbd_uri"], DATA)
                 write_bytes(destination["connection_info"]["nbd_uri"], DATA[::-1])
-                wait_until(writer.done, "the source is fenced")
             finally:
                 should_stop.set()
         writer.result()
@@ -103,3 +103,32 @@ def test_deleting_the_attachment_of_a_writing_source_fences_it(cinder: CinderSer
 
 def test_fork_of_cinder_runs_no_handler_of_grpc(cinder: CinderService) -> None:
     interrupt_calls(cinder, fork=cinder.create_object("volume", size=1))
+
+
+def test_failed_repetition_of_a_connection_keeps_its_export(cinder: CinderService) -> None:
+    volume_id = cinder.create_object("volume", size=1)
+    response = cinder.run_action(
+        volume_id, "os-initialize_connection", connector=make_connector("host1"))
+
+    interrupt_calls(cinder, connect=volume_id, undo=volume_id)
+
+    write_bytes(response["connection_info"]["data"]["nbd_uri"], DATA)
+
+
+def test_failed_migration_does_not_block_the_evacuation_of_a_dead_source(
+    cinder: CinderService
+) -> None:
+    volume_id = cinder.create_object("volume", size=1)
+    source = cinder.create_attachment(volume_id, make_connector("host0"))
+    write_bytes(source["connection_info"]["nbd_uri"], DATA)
+    reservation = cinder.send_request("POST", "attachments", {
+        "attachment": {"volume_uuid": volume_id, "instance_uuid": INSTANCE_ID}})["attachment"]
+    interrupt_calls(cinder, connect=volume_id)
+    cinder.delete_attachment(reservation)
+    cinder.cluster.kill_nodes(["host0"])
+    try:
+        cinder.delete_attachment(source)
+        destination = cinder.create_attachment(volume_id, make_connector("host2"))
+        verify_bytes(destination["connection_info"]["nbd_uri"], DATA)
+    finally:
+        cinder.cluster.start_node("host0")

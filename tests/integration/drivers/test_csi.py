@@ -206,6 +206,7 @@ def test_block_volume_grows_and_is_never_formatted(plugins: Plugins) -> None:
     assert read_data(read_only_target, 63 * MIB) == DATA
     volume.expand_on_node(node, read_only_target, 96 * MIB)
     assert volume.fetch_usage(node, read_only_target)[0].total == 96 * MIB
+    assert read_data(read_only_target, 94 * MIB) == bytes(len(DATA))
     assert controller.get_error_code("DeleteVolume", volume_id=volume.id) == "FAILED_PRECONDITION"
     volume.remove_from_node(node)
     target = volume.publish_on_node(other_node)

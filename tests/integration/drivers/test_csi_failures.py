@@ -3,6 +3,7 @@
 import os
 import signal
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 from unittest import mock
 
@@ -166,4 +167,25 @@ def test_expansion_during_a_host_restart_fails_with_a_transient_code(plugins: Pl
     finally:
         node.cluster.start_node(node.host)
     volume.expand_on_node(node, target, 64 * MIB)
+    volume.remove_from_node(node)
+
+
+def test_read_only_publication_sees_the_writes_since_an_earlier_one(plugins: Plugins) -> None:
+    controller, node = plugins
+    volume = CsiVolume(controller, BLOCK)
+
+    def unpublish_target(target: Path) -> None:
+        node.call_method("NodeUnpublishVolume", volume_id=volume.id, target_path=str(target))
+
+    target = volume.publish_on_node(node, is_read_only=True)
+    number = target.stat().st_rdev
+    name = Path(f"/sys/dev/block/{os.major(number)}:{os.minor(number)}").resolve().name
+    with open(f"/dev/{name}", "rb", buffering=0) as device:  # It keeps the page cache.
+        assert device.read(len(DATA)) == bytes(len(DATA))
+        unpublish_target(target)
+        target = volume.publish_on_node(node)
+        write_durably(target, DATA)
+        unpublish_target(target)
+        with volume.publish_on_node(node, is_read_only=True).open("rb") as file:
+            assert file.read(len(DATA)) == DATA
     volume.remove_from_node(node)
