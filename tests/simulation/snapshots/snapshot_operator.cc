@@ -318,20 +318,20 @@ Future<Status> SnapshotOperator::create_clone(std::string name, std::string snap
   co_return response.get_status();
 }
 
-Future<Result<std::string>> SnapshotOperator::attach_volume(std::string name) {
+Future<Result<std::string>> SnapshotOperator::attach_volume(std::string name, std::string host) {
   api::AttachVolumeRequest request;
   request.set_name(name);
-  request.set_host(choose_host());
+  request.set_host(host);
   const auto response = co_await run_command(&Manager::attach_volume, request);
   CO_RETURN_IF_ERROR(response);
   const std::string path = get_socket_path(response->nbd_uri());
-  attach_commands_.try_emplace(path, [=, this] { return attach_volume(name); });
+  attach_commands_.try_emplace(path, [=, this] { return attach_volume(name, host); });
   co_return path;
 }
 
 Future<Status> SnapshotOperator::modify_volume(std::string name, std::vector<ByteRange> ranges,
                                                bool is_discard) {
-  const Result<std::string> path = co_await attach_volume(name);
+  const Result<std::string> path = co_await attach_volume(name, choose_host());
   CO_RETURN_IF_ERROR(path);
   Buffer contents = Buffer::copy_from(own_volumes_.at(name).get_bytes());
   for (const ByteRange& range : ranges) {
@@ -362,7 +362,7 @@ Future<Status> SnapshotOperator::flatten_volume(std::string name) {
 }
 
 Future<Status> SnapshotOperator::verify_volume(std::string name) {
-  const Result<std::string> path = co_await attach_volume(name);
+  const Result<std::string> path = co_await attach_volume(name, choose_host());
   CO_RETURN_IF_ERROR(path);
   const Result<Buffer> contents = co_await read_export(*path);
   CO_RETURN_IF_ERROR(contents);

@@ -72,7 +72,7 @@ class SnapshotOperator {
                                    std::string name);
   // Repeats `request` whenever the socket closes before it completes.
   Future<Result<BufferList>> call_export(std::string path, ExportRequest request);
-  Future<Result<std::string>> attach_volume(std::string name);
+  Future<Result<std::string>> attach_volume(std::string name, std::string host);
   Future<Result<Buffer>> read_snapshot(std::string name);
   Future<Status> wait_for_removals();
   std::string choose_host();
