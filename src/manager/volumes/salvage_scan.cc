@@ -20,6 +20,7 @@ namespace {
 using Ranges = std::vector<BlockRange>;
 
 constexpr std::uint64_t kBatchBlockCount = 8 * kMiB / kBlockSize;
+constexpr std::uint64_t kMinCopyBlockCount = 256 * kKiB / kBlockSize;
 constexpr std::uint64_t kRegionBlockCount = kGiB / kBlockSize;
 // A range that fails is read again in this many concurrent parts, so a batch takes three more
 // steps.
@@ -196,8 +197,12 @@ class SalvageScan {
     }
     const Ranges batches = split_into_batches(*allocated);
     for (const BlockRange batch : batches) {
-      const Status status = co_await scan_batch(batch);
-      CO_RETURN_IF_ERROR(status);
+      for (BlockRange part{batch.first, 0}; part.get_end() < batch.get_end();) {
+        const std::uint64_t block_count = co_await wait_for_space();
+        part = batch.intersect({part.get_end(), block_count});
+        const Status status = co_await scan_batch(part);
+        CO_RETURN_IF_ERROR(status);
+      }
     }
     co_return Status();
   }
@@ -214,19 +219,25 @@ class SalvageScan {
     co_return state.get_status();
   }
 
-  // B8: the remaining space belongs to the writes that hosts have acknowledged.
-  Future<> wait_for_space() {
+  // B8: the remaining space belongs to the writes that hosts have acknowledged. Returns the
+  // block count of the next commit.
+  Future<std::uint64_t> wait_for_space() {
+    if (!remaining_) {
+      co_return kBatchBlockCount;
+    }
+    const stripe::GroupDirectory& groups = context_.volume_roots->get_groups();
     const std::string pending_step = operation_.pending_step;
-    while (context_.volume_roots->get_groups().get_space().host_share_bytes == 0) {
+    while (groups.get_space().host_share_bytes == 0) {
       operation_.pending_step = pending_step + ", and the storage nodes are full";
       co_await context_.loop.sleep_for(kSpacePollInterval);
     }
     operation_.pending_step = pending_step;
+    co_return std::clamp(groups.get_space().host_share_bytes / 2 / kBlockSize, kMinCopyBlockCount,
+                         kBatchBlockCount);
   }
 
   // Commits `extents` and, on top of them, the log's. Updates `unreadable` accordingly.
   Future<Status> copy_batch(BlockRange batch, std::vector<Extent> extents, Ranges& unreadable) {
-    co_await wait_for_space();
     Result<std::vector<Extent>> log_extents = co_await remaining_->log.read_extents(batch);
     CO_RETURN_IF_ERROR(log_extents);
     unreadable = subtract_ranges(unreadable, list_ranges(*log_extents));
