@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/probe.h"
+#include "simulation/snapshots/maintenance_operator.h"
 #include "simulation/snapshots/snapshot_operator.h"
 #include "support/cluster/restore_fixture.h"
 #include "support/faults/fault_injector.h"
@@ -12,13 +13,20 @@ namespace {
 
 class RandomSnapshotCommands {
  public:
-  explicit RandomSnapshotCommands(Scenario& scenario)
+  // With `has_maintenance`, it also grows and encrypts volumes, rotates keys and drains drives.
+  RandomSnapshotCommands(Scenario& scenario, bool has_maintenance)
       : scenario_(scenario),
         loop_(scenario.get_cluster().get_operator_loop()),
         random_(scenario.get_simulator().get_random()),
-        operator_(scenario) {
+        operator_(scenario),
+        maintenance_(scenario),
+        has_maintenance_(has_maintenance) {
     tasks_.add_task(repeat_step(&RandomSnapshotCommands::snapshot_busy_volumes, 1s));
     tasks_.add_task(repeat_step(&RandomSnapshotCommands::use_snapshots, 100ms));
+    if (has_maintenance) {
+      tasks_.add_task(repeat_step(&RandomSnapshotCommands::rotate_master_key, 2s));
+      tasks_.add_task(repeat_step(&RandomSnapshotCommands::drain_drive, 6s));
+    }
   }
 
   Status finish_commands() {
@@ -50,6 +58,9 @@ class RandomSnapshotCommands {
       }
     }
   }
+
+  Future<Status> rotate_master_key() { return maintenance_.rotate_master_key(); }
+  Future<Status> drain_drive() { return maintenance_.drain_drive(); }
 
   std::string make_snapshot_name(const std::string& volume_name) {
     return fmt::format("{}@s{}", volume_name, ++snapshot_count_);
@@ -102,6 +113,10 @@ class RandomSnapshotCommands {
       const auto index = static_cast<std::ptrdiff_t>(random_.generate_below(volumes.size()));
       return change_own_volume(std::next(volumes.begin(), index)->first);
     }
+    if (has_maintenance_ && volumes.size() < kMaxOwnVolumeCount && random_.generate_bool(0.1)) {
+      return operator_.create_volume(fmt::format("own_plain{}", ++plaintext_volume_count_),
+                                     128 * kKiB, /*is_unencrypted=*/true);
+    }
     const std::string name = choose_snapshot(random_.generate_bool(0.6) ? "own" : "");
     if (name.empty() || random_.generate_bool(0.2)) {
       return unread_groups_.empty() ? Future<Status>::make_ready() : read_oldest_group();
@@ -124,6 +139,11 @@ class RandomSnapshotCommands {
   }
 
   Future<Status> change_own_volume(const std::string& name) {
+    if (has_maintenance_ && random_.generate_bool(0.15)) {
+      return random_.generate_bool(0.5)
+                 ? operator_.try_encryption(name)
+                 : operator_.grow_volume(name, random_.generate_between(1, 24) * 512);
+    }
     const std::uint64_t choice = random_.generate_below(12);
     if (const std::string snapshot = choose_snapshot(name + "@"); choice < 2 && !snapshot.empty()) {
       COUNT_PROBE("operator.volume_reverted");
@@ -162,7 +182,10 @@ class RandomSnapshotCommands {
   EventLoop& loop_;
   RandomSource& random_;
   SnapshotOperator operator_;
+  MaintenanceOperator maintenance_;
+  bool has_maintenance_;
   bool is_running_ = true;
+  int plaintext_volume_count_ = 0;
   int snapshot_count_ = 0;
   int clone_count_ = 0;
   std::deque<std::vector<std::string>> unread_groups_;
@@ -189,7 +212,7 @@ Status run_seed(std::uint64_t seed) {
   RandomSource random(~seed);
   Scenario scenario(seed, generate_options(random));
   RETURN_IF_ERROR(scenario.start_volumes());
-  RandomSnapshotCommands commands(scenario);
+  RandomSnapshotCommands commands(scenario, /*has_maintenance=*/false);
   // The faults then find clones and snapshots of every kind.
   scenario.get_simulator().run_for(random.generate_duration(0s, 6s));
   FaultInjector injector(scenario, DataLoss::kNone);
@@ -199,6 +222,52 @@ Status run_seed(std::uint64_t seed) {
   RETURN_IF_ERROR(commands.verify_and_delete_all());
   RETURN_IF_ERROR(scenario.check_histories());
   return scenario.check_volumes();
+}
+
+Status run_maintenance_seed(std::uint64_t seed) {
+  RandomSource random(~seed);
+  ScenarioOptions options = generate_options(random);
+  options.cluster.key_source = std::make_shared<SimulatedKeySource>();
+  options.cluster.stripes.drives_per_shard = 2;
+  Scenario scenario(seed, options);
+  RETURN_IF_ERROR(scenario.start_volumes());
+  RestoreOperator restore(scenario);
+  RandomSnapshotCommands commands(scenario, /*has_maintenance=*/true);
+  scenario.get_simulator().run_for(random.generate_duration(0s, 6s));
+  restore.take_backups();
+  FaultInjector injector(scenario, DataLoss::kNone);
+  RETURN_IF_ERROR(injector.inject_faults(random.generate_duration(5s, 15s)));
+  RETURN_IF_ERROR(scenario.verify_recovery());
+  if (random.generate_bool(0.6)) {
+    // The commands continue, and the restore must keep each one that was confirmed.
+    COUNT_PROBE("operator.metadata_restored");
+    restore.replace_etcd(random.generate_bool(0.5) ? restore.etcd_snapshot : make_empty_etcd(),
+                         {NodeType::kManager});
+    RETURN_IF_ERROR(restore.restore_backup());
+  }
+  RETURN_IF_ERROR(commands.finish_commands());
+  // No process then remembers a deleted master key.
+  for (const NodeType type : {NodeType::kManager, NodeType::kHost}) {
+    for (SimulatedNode* node : scenario.get_cluster().list_nodes(type)) {
+      if (!node->has_corrupt_device) {
+        scenario.get_cluster().crash_node(*node, CrashMode::kProcessKill);
+        scenario.get_cluster().start_node(*node);
+      }
+    }
+  }
+  RETURN_IF_ERROR(scenario.verify_recovery());
+  RETURN_IF_ERROR(commands.verify_and_delete_all());
+  RETURN_IF_ERROR(scenario.check_histories());
+  RETURN_IF_ERROR(scenario.check_volumes());
+  return scenario.verify_deletion();
+}
+
+TEST(RandomMaintenanceTest, RotationsDrainsAndRestoresKeepEverySnapshotAndClone) {
+  expect_seeds_pass(run_maintenance_seed, /*default_seed_count=*/3);
+  for (const char* probe : {"operator.master_keys_deleted", "operator.drive_drained",
+                            "operator.metadata_restored", "operator.volume_encrypted"}) {
+    EXPECT_GT(get_probe_counter(probe), 0) << probe;
+  }
 }
 
 TEST(RandomSnapshotTest, EverySnapshotCloneAndRevertHoldsAStateThatExisted) {

@@ -6,8 +6,8 @@
 #include <ranges>
 
 #include "base/probe.h"
-#include "manager/binding_request.h"
 #include "manager/store/image_table.h"
+#include "simulation/snapshots/operator_command.h"
 #include "support/cluster/volume_records.h"
 
 namespace twinblk {
@@ -16,11 +16,8 @@ namespace {
 namespace api = admin::v1;
 using namespace std::chrono_literals;
 
-constexpr Duration kCallTimeout = 10s;
-constexpr Duration kCommandTimeout = 110s;
 // An export gets another path when the injector replaces its machine.
 constexpr Duration kReattachInterval = 30s;
-constexpr Duration kRetryInterval = 100ms;
 
 // The simulated paths have no other character that a URI encodes.
 std::string get_socket_path(const std::string& nbd_uri) {
@@ -36,6 +33,14 @@ Status compare_contents(const std::string& name, const Buffer& actual, const Buf
                       mismatch.in1 - actual.get_bytes().begin());
   }
   return {};
+}
+
+// Truncates the copy, or pads it with zeroes.
+Buffer copy_with_size(const Buffer& contents, std::uint64_t size_bytes) {
+  Buffer copy = Buffer::allocate_zeroed(size_bytes);
+  std::ranges::copy(contents.get_bytes().first(std::min(size_bytes, contents.get_size())),
+                    copy.get_mutable_bytes().begin());
+  return copy;
 }
 
 Future<Result<BufferList>> modify_range(BlockVolume& volume, ByteRange range, Buffer data) {
@@ -80,50 +85,11 @@ std::string get_volume_name(const std::string& snapshot_name) {
 }
 
 template <typename Request, typename Response>
-Future<Result<Response>> SnapshotOperator::run_command(
-    SimulatedCluster::AdminMethod<Request, Response> method, Request request) {
-  const std::string description =
-      fmt::format("{} {}", Request::descriptor()->name(), request.ShortDebugString());
-  spdlog::info("operator: {}", description);
-  Status error;
-  for (const TimePoint deadline = loop_.get_time() + kCommandTimeout;
-       loop_.get_time() < deadline;) {
-    if (!error.is_ok()) {
-      spdlog::info("operator: {} failed: {}", description, error);
-      co_await loop_.sleep_for(kRetryInterval);
-    }
-    if constexpr (BindableRequest<Request>) {
-      if (!request.has_binding() || error.get_message().starts_with("a concurrent command")) {
-        auto bind = cluster_.call_manager(&Manager::bind_command, make_binding_request(request),
-                                          kCallTimeout);
-        const Result<api::CommandBinding> binding = co_await bind;
-        if (!binding.is_ok()) {
-          error = binding.get_status();
-          continue;
-        }
-        *request.mutable_binding() = *binding;
-      }
-    }
-    auto call = cluster_.call_manager(method, request, kCallTimeout);
-    Result<Response> response = co_await call;
-    if (response.is_ok()) {
-      co_return response;
-    }
-    error = response.get_status();
-    // No fault explains these two.
-    if (error.get_code() == ErrorCode::kNotFound || error.get_code() == ErrorCode::kAlreadyExists) {
-      break;
-    }
-  }
-  co_return make_error(error.get_code(), "{}: {}", description, error);
-}
-
-template <typename Request, typename Response>
 Future<Status> SnapshotOperator::run_named_command(
     SimulatedCluster::AdminMethod<Request, Response> method, std::string name) {
   Request request;
   request.set_name(name);
-  const Result<Response> response = co_await run_command(method, request);
+  const Result<Response> response = co_await run_command(cluster_, method, request);
   co_return response.get_status();
 }
 
@@ -189,7 +155,7 @@ Future<Status> SnapshotOperator::create_snapshots(std::vector<std::string> names
       snapshot.interval.start_time = snapshot.source->get_history().advance_time();
     }
   }
-  const auto response = co_await run_command(&Manager::create_snapshots, request);
+  const auto response = co_await run_command(cluster_, &Manager::create_snapshots, request);
   CO_RETURN_IF_ERROR(response);
   for (auto& [name, snapshot] : created) {
     if (snapshot.source != nullptr) {
@@ -204,7 +170,7 @@ Future<Result<std::string>> SnapshotOperator::attach_snapshot(std::string name, 
   api::AttachSnapshotRequest request;
   request.set_name(name);
   request.set_host(host);
-  const auto response = co_await run_command(&Manager::attach_snapshot, request);
+  const auto response = co_await run_command(cluster_, &Manager::attach_snapshot, request);
   CO_RETURN_IF_ERROR(response);
   const std::string path = get_socket_path(response->nbd_uri());
   attach_commands_.try_emplace(path, [=, this] { return attach_snapshot(name, host); });
@@ -215,7 +181,7 @@ Future<Status> SnapshotOperator::detach_snapshot(std::string name, std::string h
   api::DetachSnapshotRequest request;
   request.set_name(name);
   request.set_host(host);
-  const auto response = co_await run_command(&Manager::detach_snapshot, request);
+  const auto response = co_await run_command(cluster_, &Manager::detach_snapshot, request);
   co_return response.get_status();
 }
 
@@ -261,11 +227,11 @@ Future<Status> SnapshotOperator::verify_diff(std::string name, std::string base)
   api::DiffSnapshotRequest request;
   request.set_name(name);
   request.set_since(base);
-  const auto response = co_await run_command(&Manager::diff_snapshot, request);
+  const auto response = co_await run_command(cluster_, &Manager::diff_snapshot, request);
   CO_RETURN_IF_ERROR(response);
   const Buffer& expected = snapshots_.at(name).contents;
-  Buffer restored = base.empty() ? Buffer::allocate_zeroed(expected.get_size())
-                                 : Buffer::copy_from(snapshots_.at(base).contents.get_bytes());
+  Buffer restored =
+      copy_with_size(base.empty() ? Buffer() : snapshots_.at(base).contents, expected.get_size());
   for (const api::SnapshotExtent& extent : response->extents()) {
     const Buffer source = expected.get_slice(extent.offset_bytes(), extent.size_bytes());
     const Buffer data = extent.is_zero() ? Buffer::allocate_zeroed(source.get_size()) : source;
@@ -281,7 +247,7 @@ Future<Status> SnapshotOperator::verify_listing() {
   api::ListSnapshotsRequest request;
   request.set_page_size(2);
   do {
-    const auto page = co_await run_command(&Manager::list_snapshots, request);
+    const auto page = co_await run_command(cluster_, &Manager::list_snapshots, request);
     CO_RETURN_IF_ERROR(page);
     for (const api::Snapshot& snapshot : page->snapshots()) {
       names.insert(snapshot.name());
@@ -300,12 +266,14 @@ Future<Status> SnapshotOperator::delete_snapshot(std::string name) {
   return run_named_command(&Manager::delete_snapshot, std::move(name));
 }
 
-Future<Status> SnapshotOperator::create_volume(std::string name, std::uint64_t size_bytes) {
+Future<Status> SnapshotOperator::create_volume(std::string name, std::uint64_t size_bytes,
+                                               bool is_unencrypted) {
   own_volumes_[name] = Buffer::allocate_zeroed(size_bytes);
-  return create_clone(std::move(name), "");
+  return create_clone(std::move(name), "", is_unencrypted);
 }
 
-Future<Status> SnapshotOperator::create_clone(std::string name, std::string snapshot_name) {
+Future<Status> SnapshotOperator::create_clone(std::string name, std::string snapshot_name,
+                                              bool is_unencrypted) {
   if (!snapshot_name.empty()) {
     own_volumes_[name] = snapshots_.at(snapshot_name).contents;
   }
@@ -314,7 +282,8 @@ Future<Status> SnapshotOperator::create_clone(std::string name, std::string snap
   request.set_size_bytes(own_volumes_.at(name).get_size());
   request.set_paid_iops(1000);
   request.set_snapshot(snapshot_name);
-  const auto response = co_await run_command(&Manager::create_volume, request);
+  request.set_is_unencrypted(is_unencrypted);
+  const auto response = co_await run_command(cluster_, &Manager::create_volume, request);
   co_return response.get_status();
 }
 
@@ -322,7 +291,7 @@ Future<Result<std::string>> SnapshotOperator::attach_volume(std::string name, st
   api::AttachVolumeRequest request;
   request.set_name(name);
   request.set_host(host);
-  const auto response = co_await run_command(&Manager::attach_volume, request);
+  const auto response = co_await run_command(cluster_, &Manager::attach_volume, request);
   CO_RETURN_IF_ERROR(response);
   const std::string path = get_socket_path(response->nbd_uri());
   attach_commands_.try_emplace(path, [=, this] { return attach_volume(name, host); });
@@ -352,13 +321,38 @@ Future<Status> SnapshotOperator::revert_volume(std::string snapshot_name) {
   api::RevertVolumeRequest request;
   request.set_name(get_volume_name(snapshot_name));
   request.set_snapshot_name(snapshot_name.substr(request.name().size() + 1));
-  own_volumes_.at(request.name()) = snapshots_.at(snapshot_name).contents;
-  const auto response = co_await run_command(&Manager::revert_volume, request);
+  Buffer& contents = own_volumes_.at(request.name());
+  contents = copy_with_size(snapshots_.at(snapshot_name).contents, contents.get_size());
+  const auto response = co_await run_command(cluster_, &Manager::revert_volume, request);
   co_return response.get_status();
 }
 
 Future<Status> SnapshotOperator::flatten_volume(std::string name) {
   return run_named_command(&Manager::flatten_volume, std::move(name));
+}
+
+Future<Status> SnapshotOperator::grow_volume(std::string name, std::uint64_t added_bytes) {
+  Buffer& contents = own_volumes_.at(name);
+  contents = copy_with_size(contents, contents.get_size() + added_bytes);
+  api::UpdateVolumeRequest request;
+  request.set_name(name);
+  request.set_size_bytes(contents.get_size());
+  const auto response = co_await run_command(cluster_, &Manager::update_volume, request);
+  co_return response.get_status();
+}
+
+Future<Status> SnapshotOperator::try_encryption(std::string name) {
+  const Result<std::string> path = co_await attach_volume(name, choose_host());
+  CO_RETURN_IF_ERROR(path);
+  api::EncryptVolumeRequest request;
+  request.set_name(name);
+  auto call =
+      cluster_.call_manager(&Manager::encrypt_volume, request, random_.generate_duration(1ms, 5s));
+  const Result<api::Volume> volume = co_await call;
+  if (volume.is_ok()) {
+    COUNT_PROBE("operator.volume_encrypted");
+  }
+  co_return co_await run_named_command(&Manager::detach_volume, name);
 }
 
 Future<Status> SnapshotOperator::verify_volume(std::string name) {
@@ -431,7 +425,7 @@ Future<Status> SnapshotOperator::check_volumes() {
     }
     api::CheckVolumeRequest request;
     request.set_name(record.name());
-    const auto check = co_await run_command(&Manager::check_volume, request);
+    const auto check = co_await run_command(cluster_, &Manager::check_volume, request);
     CO_RETURN_IF_ERROR(check);
     if (!check->is_consistent() ||
         check->snapshot_count() > count_needed_snapshots(cluster_, record.id())) {

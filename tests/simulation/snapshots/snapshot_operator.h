@@ -45,12 +45,17 @@ class SnapshotOperator {
   Future<Result<Buffer>> read_export(std::string path);
 
   // These concern the operator's own volumes, which are detached between the calls.
-  Future<Status> create_volume(std::string name, std::uint64_t size_bytes);
-  Future<Status> create_clone(std::string name, std::string snapshot_name);
+  Future<Status> create_volume(std::string name, std::uint64_t size_bytes,
+                               bool is_unencrypted = false);
+  Future<Status> create_clone(std::string name, std::string snapshot_name,
+                              bool is_unencrypted = false);
   // Writes random bytes, or discards.
   Future<Status> modify_volume(std::string name, std::vector<ByteRange> ranges, bool is_discard);
   Future<Status> revert_volume(std::string snapshot_name);
   Future<Status> flatten_volume(std::string name);
+  Future<Status> grow_volume(std::string name, std::uint64_t added_bytes);
+  // Makes one call, which may be refused or abandoned at any step.
+  Future<Status> try_encryption(std::string name);
   Future<Status> verify_volume(std::string name);
   Future<Status> delete_volume(std::string name);
 
@@ -63,9 +68,6 @@ class SnapshotOperator {
  private:
   using ExportRequest = std::function<Future<Result<BufferList>>(BlockVolume&)>;
 
-  template <typename Request, typename Response>
-  Future<Result<Response>> run_command(SimulatedCluster::AdminMethod<Request, Response> method,
-                                       Request request);
   // For a request that has only a name.
   template <typename Request, typename Response>
   Future<Status> run_named_command(SimulatedCluster::AdminMethod<Request, Response> method,
