@@ -143,15 +143,18 @@ class CreationAttempt {
   }
 
   Future<Status> create_snapshots() {
-    if (writable_members_.empty()) {
-      co_return co_await commit_snapshots();
-    }
     // No pause then includes a TLS handshake, or waits for a host that is dead.
     const auto pings = co_await call_writers<proto::EmptyResponse>(&CreationAttempt::make_ping);
     CO_RETURN_IF_ERROR(pings);
     Status status = co_await store_attempt(proto::SnapshotRecord::CREATING);
     CO_RETURN_IF_ERROR(status);
-    status = co_await cut_logs();
+    // A restore that lost the attempt would leave its snapshots in the roots for good.
+    if (context_.has_metadata_replicas) {
+      status = co_await context_.replicas.wait_until_durable(attempt_revision_);
+    }
+    if (status.is_ok()) {
+      status = co_await cut_logs();
+    }
     if (status.is_ok()) {
       status = co_await commit_snapshots();
     }
@@ -215,8 +218,8 @@ class CreationAttempt {
   // These records are the evidence that a holder's cut may be deleted if the attempt fails.
   Future<Status> store_attempt(proto::SnapshotRecord::State state) {
     Transaction transaction;
-    for (const Member* member : writable_members_) {
-      proto::SnapshotRecord record = member->snapshot;
+    for (const Member& member : members_) {
+      proto::SnapshotRecord record = member.snapshot;
       record.set_state(state);
       record.set_revision(attempt_revision_);
       add_conditional_write(transaction, make_snapshot_removal_key(record), record);
@@ -269,9 +272,7 @@ class CreationAttempt {
     pending.set_sequence(snapshot.sequence());
     add_conditional_write(transaction, make_snapshot_key(volume.id(), snapshot.name()), snapshot);
     add_conditional_write(transaction, make_volume_key(volume.id()), volume);
-    if (member.writer) {
-      add_conditional_deletion(transaction, make_snapshot_removal_key(snapshot), attempt_revision_);
-    }
+    add_conditional_deletion(transaction, make_snapshot_removal_key(snapshot), attempt_revision_);
     member.volume = std::move(volume);
     return {};
   }

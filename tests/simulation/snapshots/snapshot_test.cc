@@ -409,6 +409,30 @@ TEST_F(SnapshotRestoreTest, OldBackupNeitherLosesNorRevivesASnapshot) {
   ASSERT_STEP(verify_snapshots(group));
 }
 
+// The fixture then requires that no root keeps a snapshot that has no record.
+TEST_F(SnapshotRestoreTest, UnconfirmedSnapshotsThatARestoreLosesLeaveTheRoots) {
+  const auto set_replicas_reachable = [&](bool is_reachable) {
+    for (const SimulatedNode* manager : cluster->list_nodes(NodeType::kManager)) {
+      for (const SimulatedNode* storage : cluster->list_nodes(NodeType::kStorage)) {
+        cluster->get_fabric().set_partitioned(manager->name, storage->name, !is_reachable);
+      }
+    }
+  };
+  VolumeWorkload& detached = *scenario->get_volumes()[1];
+  ASSERT_OK(scenario->run_step("detach", detached.change_attachment("", 10s)));
+  simulator->run_for(2s);
+  const std::array requests{bind_request(make_request({"volume0@unconfirmed"})),
+                            bind_request(make_request({"volume1@unconfirmed"}))};
+  set_replicas_reachable(false);
+  for (const api::CreateSnapshotsRequest& request : requests) {
+    ASSERT_FALSE(call_once(&Manager::create_snapshots, request, 500ms).is_ok());
+  }
+  restorer->replace_etcd(make_empty_etcd(), {NodeType::kManager});
+  set_replicas_reachable(true);
+  ASSERT_THAT(restorer->restore_backup()->refused_volumes(), testing::IsEmpty());
+  ASSERT_OK(scenario->run_step("attach", detached.change_attachment("host1", 10s)));
+}
+
 TEST_F(SnapshotRestoreTest, LiftedRefusalNeitherLosesNorRevivesASnapshot) {
   std::map<std::string, std::string> absent_journals;
   const auto exchange_journals = [&] {
