@@ -18,4 +18,4 @@ demanding the volume: the source's next connection would wait for them indefinit
 
 **Cost.** A client that shuts down its sending side gets `EIO` for the writes that had not committed at the move.
 
-**Limit.** If an open connection of the source also has an admitted write, that one takes the volume back, as documented, and the whole queue commits.
+**Limit.** If an open connection of the source also had an admitted write, the whole queue committed, until [a later fix](closed-write-commits-beside-open-write.md).

@@ -27,6 +27,8 @@ Status WritePause::end_pause(std::uint64_t snapshot_id) {
 
 void WritePause::release_writes() {
   snapshot_id_ = 0;
+  written_ranges_.clear();
+  released_.notify_all();
   for (Promise<Status>& completion : std::exchange(completions_, {})) {
     COUNT_PROBE("host.write_paused_for_snapshot");
     completion.set_value(Status());

@@ -175,6 +175,10 @@ Future<Result<T>> AttachedVolume::query_under_lease(Query<T> query, ForwardedQue
       COUNT_PROBE("host.read_repeated_after_lease_check");
       continue;
     }
+    if (WritePause& pause = session_->get_write_pause(); pause.has_write_in(blocks)) {
+      co_await pause.wait_for_release();
+      continue;
+    }
     if (result.get_value().get_status().get_code() != ErrorCode::kUnavailable) {
       co_return result.take_value();
     }
@@ -191,7 +195,8 @@ Future<Result<BufferList>> AttachedVolume::read_blocks(ByteRange range) {
   if (error_.is_ok() && is_serving()) {
     result = session_->get_contents().read_blocks(blocks);
     // I6: the lease is checked after the data was read.
-    if (result.is_ready() && result.get_value().is_ok() && is_serving()) {
+    if (result.is_ready() && result.get_value().is_ok() && is_serving() &&
+        !session_->get_write_pause().has_write_in(blocks)) {
       return result;
     }
   } else if (blocks.count > kForwardedSliceBlocks && link_.should_forward_reads()) {

@@ -25,6 +25,7 @@ CommitQueue::Entry CommitQueue::pop_record(WritePause& pause) {
   if (resent_count_ > 0) {
     --resent_count_;
   }
+  pause.record_commit(entry.header.range);
   if (resent_count_ == 0 && !superseded_.empty()) {
     for (Entry& superseded : std::exchange(superseded_, {})) {
       superseded.timer.finish_request();
@@ -117,29 +118,65 @@ void CommitQueue::abandon_records(SubmitterId submitter_id) {
 }
 
 void CommitQueue::drop_abandoned_records() {
-  if (!std::ranges::all_of(entries_, &Entry::is_abandoned) ||
-      !std::ranges::all_of(superseded_, &Entry::is_abandoned)) {
+  if (std::ranges::none_of(entries_, &Entry::is_abandoned)) {
     return;
   }
-  fail_completions(Status(ErrorCode::kUnavailable,
-                          "the connection closed and the volume moved before the commit"));
-  entries_.clear();
-  cost_bytes_ = 0;
-  resent_count_ = 0;
+  // A superseded write has no data of its own.
+  const auto loses_data = [this](const Entry& superseded) {
+    return !superseded.is_abandoned && std::ranges::any_of(entries_, [&](const Entry& entry) {
+      return entry.is_abandoned && entry.header.range.overlaps(superseded.header.range);
+    });
+  };
+  for (auto next = std::ranges::find_if(superseded_, loses_data); next != superseded_.end();
+       next = std::ranges::find_if(superseded_, loses_data)) {
+    abandon_records(next->submitter_id);
+  }
+  const Status error(ErrorCode::kUnavailable,
+                     "a connection closed and the volume moved before the commit");
+  for (Entry& entry : std::exchange(entries_, {})) {
+    if (entry.is_abandoned) {
+      cost_bytes_ -= entry.header.get_cost_bytes();
+      entry.completion.set_value(error);
+    } else {
+      entries_.push_back(std::move(entry));
+    }
+  }
+  for (Entry& entry : std::exchange(superseded_, {})) {
+    if (entry.is_abandoned) {
+      entry.completion.set_value(error);
+    } else if (entries_.empty()) {
+      // The records that replaced it have committed.
+      entry.timer.finish_request();
+      entry.completion.set_value(Status());
+    } else {
+      superseded_.push_back(std::move(entry));
+    }
+  }
+  resent_count_ = std::min(resent_count_, entries_.size());
   notify_progress();
 }
 
-std::optional<BlockData> CommitQueue::find_block(std::uint64_t block) const {
+const CommitQueue::Entry* CommitQueue::find_newest_record(std::uint64_t block) const {
   for (const Entry& entry : std::views::reverse(entries_)) {
-    if (!entry.header.range.overlaps({block, 1})) {
-      continue;
+    if (entry.header.range.overlaps({block, 1})) {
+      return &entry;
     }
-    if (entry.header.is_zero) {
-      return BlockData{.bytes = Buffer::allocate_zeroed(kBlockSize)};
-    }
-    return entry.data.get_slice(block - entry.header.range.first, 1);
   }
-  return std::nullopt;
+  return nullptr;
+}
+
+bool CommitQueue::may_merge_block(std::uint64_t block, SubmitterId submitter_id) const {
+  const Entry* entry = find_newest_record(block);
+  return entry == nullptr || (entry->submitter_id == submitter_id && !entry->is_abandoned);
+}
+
+std::optional<BlockData> CommitQueue::find_block(std::uint64_t block) const {
+  const Entry* entry = find_newest_record(block);
+  if (entry == nullptr) {
+    return std::nullopt;
+  }
+  return entry->header.is_zero ? BlockData{.bytes = Buffer::allocate_zeroed(kBlockSize)}
+                               : entry->data.get_slice(block - entry->header.range.first, 1);
 }
 
 }  // namespace twinblk

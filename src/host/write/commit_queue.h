@@ -48,8 +48,8 @@ class CommitQueue {
   // Reports the error to every waiting guest. The records stay, and may still commit.
   void fail_completions(const Status& error);
   void abandon_records(SubmitterId submitter_id);
-  // Requires that there is no writer. It drops all records or none, because one may contain or
-  // replace the data of another.
+  // Requires that there is no writer. A submitter that has a write which depends on a dropped
+  // record gets errors for all of its records.
   void drop_abandoned_records();
 
   // True until the records that were sent again have committed. Recovery may have kept their first
@@ -57,6 +57,8 @@ class CommitQueue {
   bool is_resending() const { return resent_count_ > 0; }
   // The contents that the newest record gives the block, if any record covers it.
   std::optional<BlockData> find_block(std::uint64_t block) const;
+  // False if that record may be dropped while a new one of the submitter is not.
+  bool may_merge_block(std::uint64_t block, SubmitterId submitter_id) const;
   const Entries& get_entries() const { return entries_; }
   std::size_t get_record_count() const { return entries_.size(); }
   std::uint64_t get_cost_bytes() const { return cost_bytes_; }
@@ -76,6 +78,8 @@ class CommitQueue {
   void remove_superseded_blocks();
 
  private:
+  const Entry* find_newest_record(std::uint64_t block) const;
+
   VolumeAdmission& admission_;
   std::shared_ptr<BlockCipher> cipher_;
   Entries entries_;

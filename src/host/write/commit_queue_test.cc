@@ -39,6 +39,30 @@ TEST(CommitQueueTest, B9SupersededWriteIsNotAcknowledgedDuringAGroupSnapshot) {
   EXPECT_TRUE(completion.is_ready());
 }
 
+TEST(CommitQueueTest, WriteThatADroppedRecordHasSupersededIsNotAcknowledged) {
+  Simulator simulator;
+  SimulatedEventLoop loop{simulator};
+  VolumeAdmission admission{loop};
+  CommitQueue queue{admission};
+  const auto push_write = [&](std::uint64_t block, std::uintptr_t submitter) {
+    CommitQueue::Entry entry{.header = {{block, 1}, true}, .submitter_id = SubmitterId{submitter}};
+    Future<Status> completion = entry.completion.get_future();
+    queue.push_record(std::move(entry), {}, loop.get_time());
+    return completion;
+  };
+  Future<Status> superseded = push_write(0, 1);
+  const Future<Status> closed = push_write(0, 2);
+  const Future<Status> unrelated = push_write(1, 3);
+  queue.remove_superseded_blocks();
+  queue.abandon_records(SubmitterId{2});
+  queue.drop_abandoned_records();
+  ASSERT_TRUE(superseded.is_ready());
+  EXPECT_FALSE(superseded.get_value().is_ok());
+  EXPECT_FALSE(unrelated.is_ready());
+  EXPECT_EQ(queue.get_record_count(), 1);
+  EXPECT_EQ(queue.get_data_bytes(), 0);
+}
+
 TEST(CommitQueueTest, SplitForAResendLeavesRoomForBlockedPieces) {
   constexpr std::size_t kBlockedCount = 100;
   Simulator simulator;

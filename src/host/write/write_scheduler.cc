@@ -363,7 +363,15 @@ Future<> WriteScheduler::prepare_and_submit(Piece piece) {
 Future<Result<BufferList>> WriteScheduler::read_edge_block(std::uint64_t block,
                                                            BlockedRanges::iterator position) {
   const BlockRange range{block, 1};
+  const std::uint64_t initial_failure_count = failure_count_;
   co_await wait_for_earlier_pieces(range, position);
+  // I11: the data of a closed connection must not commit as part of another's record.
+  while (!commit_queue_.may_merge_block(block, position->origin.submitter_id)) {
+    if (failure_count_ != initial_failure_count) {
+      co_return last_failure_;
+    }
+    co_await commit_queue_.wait_for_progress();
+  }
   if (std::optional<BlockData> uncommitted = commit_queue_.find_block(block)) {
     if (uncommitted->key_id == 0) {
       co_return BufferList{std::move(uncommitted->bytes)};

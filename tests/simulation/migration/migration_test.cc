@@ -90,10 +90,14 @@ class AdmittedWriteTest : public MigrationTest {
  protected:
   static constexpr SubmitterId kSubmitterId{1};
 
-  void move_with_admitted_write() {
+  // `open_range` is that of a later write of zeroes by another connection, unless it is empty.
+  void move_with_admitted_write(ByteRange open_range = {}) {
     start_prepared();
     cluster->get_fabric().set_isolated(owner->name, true);
     admitted_write = get_guest(*owner).get_volume().modify_range({0, kBlockSize}, {}, kSubmitterId);
+    if (open_range.size_bytes > 0) {
+      open_write = get_guest(*owner).get_volume().modify_range(open_range, {}, SubmitterId{2});
+    }
     ASSERT_OK(commit_migration());
     ASSERT_EQ(read_block(*destination, 0), 1);
     ASSERT_FALSE(admitted_write.is_ready());
@@ -110,6 +114,7 @@ class AdmittedWriteTest : public MigrationTest {
   }
 
   Future<Status> admitted_write;
+  Future<Status> open_write;
 };
 
 TEST_F(AdmittedWriteTest, WriteOfOpenConnectionTakesVolumeBack) {
@@ -127,6 +132,25 @@ TEST_F(AdmittedWriteTest, WriteOfClosedConnectionDoesNotTakeVolumeBack) {
   EXPECT_EQ(read_block(*owner, 0), 1);
   ASSERT_OK(write_block(*destination, 1, 2));
   EXPECT_EQ(read_block(*destination, 0), 1);
+}
+
+TEST_F(AdmittedWriteTest, WriteOfClosedConnectionIsDroppedBesideOneOfAnOpenConnection) {
+  ASSERT_NO_FATAL_FAILURE(move_with_admitted_write({kBlockSize, kBlockSize}));
+  close_connection();
+  end_partition();
+  ASSERT_OK(run_operation(std::move(open_write)));
+  EXPECT_EQ(read_block(*owner, 0), 1);
+}
+
+TEST_F(AdmittedWriteTest, PartialWriteOfOpenConnectionContainsNoDataOfClosedConnection) {
+  ASSERT_NO_FATAL_FAILURE(move_with_admitted_write({0, 512}));
+  close_connection();
+  end_partition();
+  ASSERT_OK(run_operation(std::move(open_write)));
+  const auto buffers = run_operation(get_guest(*owner).get_volume().read({0, kBlockSize}));
+  const Buffer block = concatenate_buffers(*buffers);
+  EXPECT_EQ(block.get_bytes().front(), std::byte{0});
+  EXPECT_EQ(block.get_bytes().back(), std::byte{1});
 }
 
 TEST_F(AdmittedWriteTest, WriteOfClosedConnectionIsDroppedIfSourceMissedMoveAndAbort) {
