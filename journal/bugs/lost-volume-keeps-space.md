@@ -14,7 +14,6 @@ session, and the recovery that follows seals the fragment.
 **Not a bug.** Seed 901594 ends with a request for `node abandon`. It destroys one drive, lets a duplicate of another node join the groups before they are rebuilt, and then removes
 the duplicate. That is the loss of two of three replicas, which needs that command.
 
-**What remains.** In seed 900113 of a later commit, other machines took the names of both hosts of an open fragment, and the root was destroyed. Nothing then shows that the old
-processes have ended, so the detach is refused. I first took it for a race with the seal, and a grace period in the detach changed nothing.
+Seed 900113 of a later commit had [another cause](refused-volume-cannot-be-detached.md).
 
 **Tests.** `LostVolumeDeletionTest`. The seeds lead to other schedules now.

@@ -25,6 +25,7 @@ constexpr Duration kIndexGracePeriod = milliseconds(100);
 constexpr Duration kTailGracePeriod = milliseconds(200);
 // If the storage nodes answer within this time, the seal needs no earlier transaction.
 constexpr Duration kBackendGracePeriod = milliseconds(500);
+constexpr Duration kObservedEndTimeout = std::chrono::seconds(3);
 constexpr Duration kCopyProbeInterval = std::chrono::seconds(1);
 constexpr std::size_t kRecordsPerSlice = 512;
 
@@ -192,7 +193,8 @@ Future<> store_observed_end(LeaseScope& scope, const proto::Fragment& open,
   proto::UpdateLeaseRequest request;
   request.mutable_set_observed_end()->set_fragment_epoch(open.epoch());
   request.mutable_set_observed_end()->set_last_sequence(to_integer(plan.last_sequence));
-  while (Sequence{open.observed_last_sequence()} < plan.last_sequence) {
+  while (!open.has_observed_last_sequence() ||
+         Sequence{open.observed_last_sequence()} < plan.last_sequence) {
     const auto record = co_await scope.update_lease(request, plan.trim_sequence);
     if (record.is_ok()) {
       COUNT_PROBE("host.observed_end_stored");
@@ -288,6 +290,12 @@ Future<std::optional<RecoveredLog>> execute_plan(LeaseScope& scope, RefusalTrack
     const std::optional<Sequence> committed =
         co_await wait_for_evidence(scope, *open, plan, reports, evidence);
     scope.recovery_wait = RecoveryWait::kNone;
+    // I11: no seal follows a refusal, so only the observed end shows a detach that it is fenced.
+    if (root.is_ready() && root.get_value().get_status().get_code() == ErrorCode::kRefused &&
+        !open->has_observed_last_sequence()) {
+      Future<> end_update = store_observed_end(scope, *open, plan, reports);
+      co_await wait_at_most(scope.context.loop, kObservedEndTimeout, std::move(end_update));
+    }
     if (!committed || (root.is_ready() && !root.get_value().is_ok())) {
       co_return std::nullopt;
     }

@@ -156,8 +156,9 @@ Future<Status> change_attached_host(Operation& operation, NamedVolume& volume,
                                        *std::move(transaction));
 }
 
-// True if a process that the open fragment needs for every write and lease renewal is gone (I5).
-bool has_ended_process(const MetadataCache& cache, const proto::VolumeRecord& volume) {
+// True if a process that the open fragment needs for every write and lease renewal is gone, or a
+// recovery has fenced its copies and awaited the end of its read lease (I5, I6).
+bool is_open_fragment_fenced(const MetadataCache& cache, const proto::VolumeRecord& volume) {
   const proto::Fragment& fragment = *find_open_fragment(volume);
   const auto has_ended = [&](const proto::Copy& process) {
     const proto::NodeRecord* node = cache.find_node(process.host());
@@ -166,7 +167,15 @@ bool has_ended_process(const MetadataCache& cache, const proto::VolumeRecord& vo
             (get_volume_shard(*node, volume).incarnation() != process.incarnation() &&
              std::ranges::count(node->displaced_incarnations(), process.incarnation()) == 0));
   };
-  return has_ended(fragment.owner()) || std::ranges::any_of(fragment.copies(), has_ended);
+  return fragment.has_observed_last_sequence() || has_ended(fragment.owner()) ||
+         std::ranges::any_of(fragment.copies(), has_ended);
+}
+
+// Records that the operation has found its volume refused.
+bool has_refusal_lasted(Operation& operation) {
+  const TimePoint now = operation.context.loop.get_time();
+  operation.first_refusal_time = operation.first_refusal_time.value_or(now);
+  return now - *operation.first_refusal_time >= kRefusalDelay;
 }
 
 }  // namespace
@@ -259,12 +268,10 @@ admin::v1::AttachVolumeResponse describe_export(const std::string& volume_name,
 
 Future<VolumeHealth> check_lasting_refusal(Operation& operation, proto::VolumeRecord volume) {
   VolumeHealth health = co_await check_volume_health(operation.context, volume);
-  const TimePoint now = operation.context.loop.get_time();
   if (!health.is_refused) {
     operation.first_refusal_time.reset();
   } else if (volume.refusal().empty()) {
-    operation.first_refusal_time = operation.first_refusal_time.value_or(now);
-    health.is_refused = now - *operation.first_refusal_time >= kRefusalDelay;
+    health.is_refused = has_refusal_lasted(operation);
   }
   co_return std::move(health);
 }
@@ -334,17 +341,18 @@ Future<Result<admin::v1::Volume>> try_detach_volume(Operation& operation,
                   record.name(), record.lease().host());
   if (!*needs_change) {
     const VolumeHealth health = co_await check_lasting_refusal(operation, record);
-    if (health.is_refused && !has_ended_process(operation.context.cache, record)) {
+    if (health.is_refused && is_open_fragment_fenced(operation.context.cache, record)) {
+      // No host can seal the fragment. Any later attachment has to fence it first.
+      COUNT_PROBE("manager.refused_volume_detached");
+      co_return describe_volume(volume->name, record, health);
+    }
+    // A holder whose volume is refused for its root or its map still seals the fragment.
+    if (health.is_refused && has_refusal_lasted(operation)) {
       // The hosts may be running and cut off from the managers only.
       co_return make_error(ErrorCode::kRefused,
                            "volume {} is recorded as detached, but its previous host may still "
                            "serve it because it cannot be fenced: {}",
                            record.name(), health.problem);
-    }
-    if (health.is_refused) {
-      // No host can seal the fragment. Any later attachment has to fence it first.
-      COUNT_PROBE("manager.refused_volume_detached");
-      co_return describe_volume(volume->name, record, health);
     }
   }
   co_return Status(ErrorCode::kTimeout, operation.pending_step);

@@ -1,5 +1,6 @@
 // A volume whose root or map is lost with its drives can still be detached and deleted.
 
+#include "metadata/lease/lease_transitions.h"
 #include "support/cluster/scripted_fixture.h"
 
 namespace twinblk {
@@ -31,6 +32,39 @@ class LostVolumeDeletionTest : public ScriptedFixture {
     simulator->run_for(10s);
   }
 
+  // The restarted copies end no fragment without the root, and no registration shows that their
+  // former processes have ended.
+  void destroy_root_and_displace_hosts() {
+    cluster->permit_data_errors();
+    for (SimulatedNode* host : cluster->list_nodes(NodeType::kHost)) {
+      cluster->crash_node(*host, CrashMode::kPowerLoss);
+    }
+    ASSERT_NO_FATAL_FAILURE(destroy_and_abandon_nodes(cluster->list_nodes(NodeType::kStorage)));
+    for (SimulatedNode* host : {owner, mirror}) {
+      SimulatedNode& duplicate = cluster->add_duplicate(*host);
+      cluster->start_node(duplicate);
+      ASSERT_TRUE(simulator->run_until([&] { return cluster->is_displaced(*host); }, 60s));
+      cluster->crash_node(duplicate, CrashMode::kPowerLoss);
+    }
+    for (SimulatedNode* host : cluster->list_nodes(NodeType::kHost)) {
+      cluster->start_node(*host);
+    }
+    simulator->run_for(30s);
+    ASSERT_THAT(read_record().refusal(), testing::HasSubstr("has its root"));
+    ASSERT_NE(find_open_fragment(read_record()), nullptr);
+  }
+
+  void corrupt_all_units() {
+    for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+      SimulatedDevice& device = *node->devices.front();
+      for (const std::uint64_t block : device.get_written_blocks()) {
+        if (block >= kFirstUnitBlock) {
+          device.corrupt_bytes(block * kBlockSize);
+        }
+      }
+    }
+  }
+
   void detach_and_delete_volume() {
     ASSERT_OK(run_operation(detach_volume()));
     admin::v1::DeleteVolumeRequest request;
@@ -60,6 +94,36 @@ TEST_F(LostVolumeDeletionTest, VolumeThatLosesItsRootDuringAMoveReturnsAndCanBeD
   detach_and_delete_volume();
 }
 
+TEST_F(LostVolumeDeletionTest, VolumeWithoutARootIsDetachedAfterItsHostsWereDisplaced) {
+  start_cluster();
+  ASSERT_OK(write_block(*owner, 0, 1));
+  ASSERT_NO_FATAL_FAILURE(destroy_root_and_displace_hosts());
+  detach_and_delete_volume();
+}
+
+TEST_F(LostVolumeDeletionTest, UnwrittenVolumeWithoutARootIsDetachedAfterItsHostsWereDisplaced) {
+  start_cluster();
+  ASSERT_NO_FATAL_FAILURE(destroy_root_and_displace_hosts());
+  detach_and_delete_volume();
+}
+
+TEST_F(LostVolumeDeletionTest, DetachOfAVolumeWithoutItsMapWaitsForTheSeal) {
+  options.storage_count = 3;
+  start_cluster();
+  cluster->permit_data_errors();
+  ASSERT_OK(write_block(*owner, 0, 1));
+  ASSERT_OK(run_operation(destage_volume()));
+  cluster->crash_node(*owner, CrashMode::kProcessKill);
+  corrupt_all_units();
+  cluster->start_node(*owner);
+  simulator->run_for(30s);
+  ASSERT_THAT(read_record().refusal(), testing::HasSubstr("its map has lost"));
+  ASSERT_NE(find_open_fragment(read_record()), nullptr);
+  // Only the seal needs the mirror's answer.
+  cluster->get_fabric().set_partitioned(owner->name, find_current_mirror().name, true);
+  detach_and_delete_volume();
+}
+
 // The image's reference is in the lost map, so no holder can remove it.
 TEST_F(LostVolumeDeletionTest, SourceOfADeletedImageIsFreedWithoutItsMap) {
   options.storage_count = 3;
@@ -72,14 +136,7 @@ TEST_F(LostVolumeDeletionTest, SourceOfADeletedImageIsFreedWithoutItsMap) {
   ASSERT_OK(call_manager(&Manager::create_image, creation));
   ASSERT_OK(run_operation(detach_volume()));
   simulator->run_for(10s);
-  for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
-    SimulatedDevice& device = *node->devices.front();
-    for (const std::uint64_t block : device.get_written_blocks()) {
-      if (block >= kFirstUnitBlock) {
-        device.corrupt_bytes(block * kBlockSize);
-      }
-    }
-  }
+  corrupt_all_units();
   ASSERT_GT(cluster->count_stored_bytes(), 0U);
   ASSERT_NO_FATAL_FAILURE(detach_and_delete_volume());
   admin::v1::DeleteImageRequest deletion;

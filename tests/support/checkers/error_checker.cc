@@ -92,6 +92,11 @@ bool ErrorChecker::is_permitted(const Status& error) const {
       absl::StrContains(std::string(error.get_message()), "its map has lost")) {
     return is_group_loss_permitted_;
   }
+  // The only drive that survives the loss of a root's group may have been evicted before it.
+  if (is_group_loss_permitted_ &&
+      absl::StrContains(std::string(error.get_message()), "the drives of root group_id")) {
+    return true;
+  }
   return is_log_loss_permitted_ || is_refusal_permitted();
 }
 
