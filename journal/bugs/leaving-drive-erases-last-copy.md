@@ -14,8 +14,7 @@ manager released a drive that nobody had listed.
 unit. The manager releases a drive only if its replacement does not name it. A lost drive is still dropped without a
 listing, which erases nothing: if it returns, it becomes `OUTGOING` again.
 
-**What failed.** The variant `--reboot` is not fixed. There the only holder is down for longer than `replacement_delay`
-while the second is rolled back, so it is dropped, and reads fail instead of waiting. The data returns with the drive.
+The variant `--reboot` had [another cause](read-fails-while-last-copy-reboots.md).
 
 **Test.** `UnlistedMemberTest.LeavingDriveKeepsItsUnitsUntilItsReplacementHasListedThem`.
 

@@ -35,5 +35,5 @@ So unmounting nodes of different racks one by one, each fully rebuilt, and then 
 
 Keeping drives provisional for good would need an operator for every second rack's new disk. Instead, a drive
 reports its mount point. One whose mount point is a proper ancestor of a lost drive's is not used until that drive is
-removed or abandoned (`RemountTest`). Swapping old disks back at the same mount points is not detected: it equals
-destroying the new ones at once, and the data is readable again if they return.
+removed or abandoned (`RemountTest`). Old disks that are swapped back at the same mount points have
+[their own file](returning-disks-get-writes.md).

@@ -10,6 +10,7 @@
 #include "base/checksum.h"
 #include "io/device/startup_device.h"
 #include "io/file_descriptor.h"
+#include "io/whole_file.h"
 
 namespace twinblk {
 namespace {
@@ -158,10 +159,13 @@ std::optional<std::uint32_t> load_shard_count(const ShardedNodeConfig& config) {
 void save_shard_count(const ShardedNodeConfig& config, std::size_t shard_count) {
   std::error_code ignored_error;
   std::filesystem::create_directories(config.state_directory, ignored_error);
-  if (load_shard_count(config) != shard_count &&
-      !(std::ofstream(get_shard_count_path(config)) << shard_count << '\n'
-                                                    << std::flush)) {
-    spdlog::warn("{}", make_file_error("write", get_shard_count_path(config).native()));
+  if (load_shard_count(config) == shard_count) {
+    return;
+  }
+  const Status status =
+      replace_file(get_shard_count_path(config), fmt::format("{}\n", shard_count));
+  if (!status.is_ok()) {
+    spdlog::warn("{}", status);
   }
 }
 

@@ -113,6 +113,7 @@ class PieceRead {
   const StripeId& stripe_id_;
   GroupId group_id_;
   std::uint64_t group_version_ = 0;
+  bool has_dropped_drive_ = false;
   ErasureCode code_;
   const ReadPiece& piece_;
   Traffic traffic_;
@@ -131,6 +132,7 @@ class PieceRead {
 
 void PieceRead::set_members(const UnitGroup& group) {
   group_version_ = group.version;
+  has_dropped_drive_ = group.has_dropped_drive;
   sources_.clear();
   for (const UnitLocation& member : group.members) {
     sources_.push_back({member});
@@ -381,6 +383,9 @@ bool PieceRead::admit_hedge() {
 
 // True if no answer of the drives that have not answered can complete the piece.
 bool PieceRead::is_unrecoverable() const {
+  if (has_dropped_drive_) {
+    return false;
+  }
   UnitMask possible_units = 0;
   bool has_unanswered_source = false;
   for (const Source& source : sources_) {

@@ -16,6 +16,7 @@ Result<UnitGroup> load_unit_group(const GroupDirectory& groups, GroupId group_id
   }
   UnitGroup group{group_id, record->version(), get_code(*record)};
   RETURN_IF_ERROR(validate_code(group.code));
+  group.has_dropped_drive = !record->dropped_drive_ids().empty();
   group.members.resize(group.code.get_unit_count());
   bool is_valid = record->kind() == proto::StripeGroup::UNITS;
   UnitMask current_units = 0;

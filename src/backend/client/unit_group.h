@@ -27,6 +27,7 @@ struct UnitGroup {
   ErasureCode code;
   // The current member of each unit index, in order, and then the outgoing members.
   absl::InlinedVector<UnitLocation, kMaxDataCount + kMaxParityCount + 1> members;
+  bool has_dropped_drive = false;  // See StripeGroup.dropped_drive_ids.
 
   UnitMask get_full_mask() const { return (1U << code.get_unit_count()) - 1; }
   std::span<const UnitLocation> get_current_members() const {

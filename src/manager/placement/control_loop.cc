@@ -50,13 +50,19 @@ void add_drive_changes(const GroupTable& table, const FleetView& view, TableChan
 }
 
 // A drive that returns is discovered again. One that an operator has removed from a running node
-// keeps its entry, so that it stays unused. So does an unmounted one, for its mount point.
+// keeps its entry, so that it stays unused. So does an unmounted one, for its mount point, and one
+// that reads wait for, so that an operator can remove it.
 void add_drive_deletions(const GroupTable& table, const FleetView& view, TableChanges& changes) {
+  const auto is_awaited = [&table](const DriveView& drive) {
+    return drive.may_return() && std::ranges::any_of(table.get_groups(), [&](const auto& entry) {
+             return std::ranges::count(entry.second.dropped_drive_ids(), drive.record.id()) > 0;
+           });
+  };
   for (const DriveView& drive : view.get_drives()) {
     const bool is_gone = (drive.server != nullptr && drive.server->is_removed) ||
                          (drive.is_overdue && (drive.server == nullptr || drive.is_absent));
     if (is_gone && !drive.is_new && !drive.is_unmounted &&
-        table.list_groups_of_drive(drive.get_id()).empty()) {
+        table.list_groups_of_drive(drive.get_id()).empty() && !is_awaited(drive)) {
       changes.deleted_drive_ids.push_back(drive.get_id());
       std::erase_if(changes.drives, [&](const DriveChange& change) {
         return change.drive.id() == drive.record.id();

@@ -25,6 +25,14 @@ bool is_drive_needed(const GroupTable& table, DriveId drive_id) {
   });
 }
 
+bool is_drive_written(const GroupTable& table, DriveId drive_id) {
+  return std::ranges::any_of(table.list_groups_of_drive(drive_id), [&](GroupId group_id) {
+    const proto::StripeGroup& group = *table.find_group(group_id);
+    return group.state() != proto::StripeGroup::RETIRED &&
+           is_active_member(*find_member(group, drive_id));
+  });
+}
+
 bool is_proper_ancestor(const std::filesystem::path& directory, const std::filesystem::path& path) {
   const auto [directory_end, path_end] = std::ranges::mismatch(directory, path);
   return !directory.empty() && directory_end == directory.end() && path_end != path.end();
@@ -204,6 +212,10 @@ void FleetView::mark_provisional_drives(const GroupTable& table) {
     drive.has_needed_predecessor = node.is_needed;
     if (drive.is_new || (node.is_given_up && !node.may_return)) {
       drive.record.set_is_provisional(node.may_return);
+    } else if (drive.report != nullptr && !drive.is_leaving() && node.is_needed &&
+               !is_drive_written(table, drive.get_id())) {
+      // A replaced disk that is inserted again vanishes when its successor returns.
+      drive.record.set_is_provisional(true);
     }
   }
 }
@@ -225,9 +237,10 @@ void FleetView::mark_replaced_drives(const std::vector<ServerPoll>& servers) {
   }
   // A provisional drive vanishes when its predecessor returns.
   for (DriveView& drive : drives_) {
-    drive.is_replaced = drive.is_absent && !drive.is_unmounted &&
-                        (has_new_drive[drive.node_index] || drive.record.is_provisional()) &&
-                        !incomplete_node_names.contains(drive.record.node_name());
+    drive.is_uninstalled = drive.is_absent && !drive.is_unmounted &&
+                           !incomplete_node_names.contains(drive.record.node_name());
+    drive.is_replaced =
+        drive.is_uninstalled && (has_new_drive[drive.node_index] || drive.record.is_provisional());
   }
 }
 
@@ -236,18 +249,25 @@ void FleetView::mark_replaced_drives(const std::vector<ServerPoll>& servers) {
 void FleetView::defer_provisional_drives(const GroupTable& table) {
   const DriveView* admitted = nullptr;
   for (const DriveView& drive : drives_) {
-    if (drive.record.is_provisional() && is_drive_needed(table, drive.get_id())) {
+    if (!drive.record.is_provisional()) {
+      continue;
+    }
+    // One that has returned may serve old units without having got any write.
+    const bool is_in_use = drive.report != nullptr ? is_drive_written(table, drive.get_id())
+                                                   : is_drive_needed(table, drive.get_id());
+    if (is_in_use) {
       admitted = &drive;
       break;
     }
-    if (drive.record.is_provisional() && admitted == nullptr && drive.is_candidate()) {
+    if (admitted == nullptr && drive.is_candidate()) {
       admitted = &drive;
     }
   }
   for (DriveView& drive : drives_) {
-    drive.is_deferred = admitted != nullptr && drive.record.is_provisional() &&
-                        drive.rack_index != admitted->rack_index;
-    if (drive.is_deferred && drive.report != nullptr) {
+    // Without an admitted one all wait, since their suspensions may end in this round.
+    drive.is_deferred = drive.record.is_provisional() &&
+                        (admitted == nullptr || drive.rack_index != admitted->rack_index);
+    if (drive.is_deferred && drive.report != nullptr && admitted != nullptr) {
       warnings_.push_back(fmt::format(
           "storage node {} has the new drive {:016x} in place of a missing one, which is not used "
           "while {} has such a drive too; check the mounts",

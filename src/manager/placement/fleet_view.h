@@ -23,7 +23,8 @@ struct DriveView {
   bool is_absent = false;               // Its shard answered without it.
   bool is_overdue = false;              // Lost for so long that it is replaced.
   bool is_unmounted = false;            // Its node has a new drive beneath its mount point.
-  bool is_replaced = false;             // Its node loads all its drives, and another one instead.
+  bool is_uninstalled = false;          // Its node loads all its drives, and it is none of them.
+  bool is_replaced = false;             // It is uninstalled, and its node has another one instead.
   // Of a provisional drive: another rack's are in use, so it joins no group yet.
   bool is_deferred = false;
   bool has_needed_predecessor = false;  // A lost drive of its node is not rebuilt yet.
@@ -40,6 +41,10 @@ struct DriveView {
     return record.is_draining() || is_removed() || (server != nullptr && server->is_draining);
   }
   bool needs_replacement() const { return is_leaving() || is_overdue || record.is_abandoned(); }
+  // True if it does not work, and no operator has given it up.
+  bool may_return() const {
+    return report == nullptr && !is_uninstalled && !is_removed() && !record.is_abandoned();
+  }
   // True if it may become a member.
   bool is_candidate() const {
     return report != nullptr && !record.is_suspended() && !needs_replacement() && !is_deferred;

@@ -199,6 +199,21 @@ class HealthAssessor {
   std::map<std::string, std::string> problems_;  // By node or drive.
 };
 
+void add_dropped_drives(const GroupTable& table, const FleetView& view, RedundancyReport& report) {
+  std::set<std::uint64_t> drive_ids;
+  for (const auto& [group_id, group] : table.get_groups()) {
+    drive_ids.insert(group.dropped_drive_ids().begin(), group.dropped_drive_ids().end());
+  }
+  for (const std::uint64_t drive_id : drive_ids | std::views::take(kMaxListedCount)) {
+    if (view.contains_drive(drive_id) && view.get_drive(drive_id).may_return()) {
+      report.warnings.push_back(fmt::format(
+          "drive {1:016x} of storage node {0} is down and was replaced, and reads of lost blocks "
+          "wait for it; return it, or run `twinblk drive remove {0} {1:016x}`",
+          view.get_drive(drive_id).record.node_name(), drive_id));
+    }
+  }
+}
+
 void add_load(const FleetView& view, RedundancyReport& report) {
   std::multimap<std::uint64_t, const DriveView*, std::greater<>> drives_by_percent;
   for (const DriveView& drive : view.get_drives()) {
@@ -289,6 +304,7 @@ RedundancyReport assess_groups(const GroupTable& table, const FleetView& view,
   }
   assessor.describe_problems(report);
   add_load(view, report);
+  add_dropped_drives(table, view, report);
   const ErasureCode code = table.get_usual_code();
   report.load.data_fraction = static_cast<double>(code.data_count) / code.get_unit_count();
   report.warnings.resize(std::min(report.warnings.size(), 2 * kMaxListedCount));

@@ -274,6 +274,17 @@ class GroupPlanner {
     return std::ranges::count_if(group.members(), is_usable) >= get_code(group).get_unit_count();
   }
 
+  // True if a replicated group accepts writes now.
+  bool is_working_group(const Group& group) const {
+    const auto is_working = [&](const Member& member) {
+      return (group.kind() == Group::ROOTS ? member.state() == Member::IN_SYNC
+                                           : is_active_member(member)) &&
+             !view_.get_drive(member.drive_id()).record.is_suspended();
+    };
+    const auto get_rack = [&](const Member& member) { return view_.get_rack(member); };
+    return count_root_racks(group.members(), is_working, get_rack) >= kMinInSyncRootReplicaCount;
+  }
+
   // Only data units serve reads, so they go to the drives that have the fewest.
   void assign_data_units(GroupClass& group_class, std::vector<const DriveView*>& drives) const {
     const auto get_count = [&](const DriveView* drive) -> std::uint32_t& {
@@ -331,8 +342,10 @@ class GroupPlanner {
     }
     std::uint64_t group_count = 0;
     std::vector<std::uint64_t> counts_by_rack(view_.get_rack_count());
+    bool has_working_group = false;
     const auto count_group = [&](const Group& group) {
       ++group_count;
+      has_working_group = has_working_group || is_working_group(group);
       for (const Member& member : group.members()) {
         counts_by_rack[view_.get_drive(member.drive_id()).rack_index] +=
             is_active_member(member) ? 1U : 0U;
@@ -353,6 +366,12 @@ class GroupPlanner {
       count_group(changes_.back());
     }
     is_creation_pending_ |= group_count == max_count && max_count < expected_count;
+    // New volumes do not wait for the replacement of suspended drives.
+    if (!has_working_group && group_class.code == kReplicatedCode &&
+        create_group(group_class, [](const auto&) { return true; })) {
+      COUNT_PROBE("stripe_placement.working_group_created");
+      count_group(changes_.back());
+    }
     if (group_class.kind == Group::ROOTS || group_class.code != kReplicatedCode) {
       return;
     }

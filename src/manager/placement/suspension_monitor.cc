@@ -171,9 +171,11 @@ void SuspensionMonitor::update_drives(FleetView& view, TimePoint poll_time, Time
                       is_report_confirmed || is_latency_confirmed || has_elevated_latency_lasted ||
                           (history.has_relapsed && are_relapses_rare),
                       now);
-    history.first_poll_time = history.first_poll_time.value_or(now);
-    if (drive.report != nullptr && !drive.has_needed_predecessor &&
-        now - *history.first_poll_time >= kProvisionalFactor * options_.replacement_delay) {
+    history.provisional_time = drive.record.is_provisional()
+                                   ? std::optional(history.provisional_time.value_or(now))
+                                   : std::nullopt;
+    if (history.provisional_time && drive.report != nullptr && !drive.has_needed_predecessor &&
+        now - *history.provisional_time >= kProvisionalFactor * options_.replacement_delay) {
       drive.record.set_is_provisional(false);
     }
   }

@@ -48,7 +48,7 @@ class SuspensionMonitor {
     void add_sample(std::uint64_t latency_us, TimePoint now);
   };
   struct History {
-    std::optional<TimePoint> first_poll_time;
+    std::optional<TimePoint> provisional_time;  // Since when every poll has shown that.
     std::uint64_t session_id = 0;
     int failed_poll_count = 0;
     TimePoint first_failure_time;

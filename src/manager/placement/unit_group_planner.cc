@@ -1,6 +1,7 @@
 #include "manager/placement/unit_group_planner.h"
 
 #include <algorithm>
+#include <iterator>
 #include <vector>
 
 #include "base/probe.h"
@@ -10,6 +11,9 @@ namespace twinblk::stripe {
 namespace {
 
 using Member = proto::GroupMember;
+
+// Beyond this the oldest is forgotten.
+constexpr int kMaxDroppedDriveCount = 32;
 
 Member& get_member(proto::StripeGroup& group, std::uint64_t drive_id) {
   return *std::ranges::find(*group.mutable_members(), drive_id, &Member::drive_id);
@@ -53,15 +57,15 @@ class UnitGroupPlanner {
     if (const auto state = plan_group_state(group_, view_); state != group_.state()) {
       edit_group().set_state(state);
     }
-    if (next_ || group_.state() == proto::StripeGroup::RETIRED) {
-      return std::move(next_);
+    if (!next_ && group_.state() != proto::StripeGroup::RETIRED) {
+      add_unlisted_drives();
+      replace_members();
+      // The members' reports say nothing about a location or a replacement that was just added.
+      if (!next_) {
+        advance_members();
+      }
     }
-    add_unlisted_drives();
-    replace_members();
-    // The members' reports say nothing about a location or a replacement that was just added.
-    if (!next_) {
-      advance_members();
-    }
+    forget_dropped_drives();
     return std::move(next_);
   }
 
@@ -168,6 +172,34 @@ class UnitGroupPlanner {
     });
   }
 
+  // The replacement lacks the stripes that the other members have missed or lost in a rollback.
+  void drop_member(std::uint64_t drive_id) {
+    erase_member(edit_group(), drive_id);
+    auto& drive_ids = *edit_group().mutable_dropped_drive_ids();
+    drive_ids.Add(drive_id);
+    if (drive_ids.size() > kMaxDroppedDriveCount) {
+      drive_ids.erase(drive_ids.begin());
+    }
+  }
+
+  // One that returns with units becomes a member in the same version, so no read fails in between.
+  void forget_dropped_drives() {
+    const proto::StripeGroup& group = get_planned_group();
+    std::vector<std::uint64_t> drive_ids;
+    std::ranges::copy_if(
+        group.dropped_drive_ids(), std::back_inserter(drive_ids), [&](std::uint64_t drive_id) {
+          if (!view_.contains_drive(drive_id) || find_member(group, DriveId{drive_id}) != nullptr) {
+            return false;
+          }
+          const DriveView& drive = view_.get_drive(drive_id);
+          return drive.may_return() ||
+                 (!drive.is_removed() && drive.get_group_status(group).stored_bytes() > 0);
+        });
+    if (std::ssize(drive_ids) != group.dropped_drive_ids_size()) {
+      edit_group().mutable_dropped_drive_ids()->Assign(drive_ids.begin(), drive_ids.end());
+    }
+  }
+
   void advance_members() {
     const bool has_inactive_member = !std::ranges::all_of(group_.members(), is_active_member);
     const bool is_complete = has_inactive_member && has_all_units(group_, view_);
@@ -189,7 +221,7 @@ class UnitGroupPlanner {
         }
       } else if (drive.record.is_abandoned() ||
                  (is_lost && (is_replacement_complete(member) || drive.is_removed()))) {
-        erase_member(edit_group(), member.drive_id());
+        drop_member(member.drive_id());
       } else if ((is_complete || is_needed_as_replacement(member)) && is_copied(member)) {
         get_member(edit_group(), member.drive_id()).set_state(Member::RELEASED);
       }

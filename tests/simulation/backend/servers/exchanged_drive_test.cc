@@ -32,6 +32,16 @@ class ExchangedDriveTest : public ServerFixture {
     get_simulator().run_for(3s);
   }
 
+  // Damages the last two pages that the log of a stopped server has.
+  void corrupt_log_end(std::size_t index) {
+    SimulatedDevice& device = get_device(index);
+    std::uint64_t last_page = 1 + 2 * kMiB / kBlockSize;
+    while (decode_stamps(device.get_contents(last_page * kBlockSize, kBlockSize))[0] == 0) {
+      --last_page;
+    }
+    device.corrupt_bytes((last_page - 1) * kBlockSize, 2 * kBlockSize);
+  }
+
   Drives old_images_;
 };
 
@@ -230,17 +240,30 @@ TEST_F(ExchangedDriveTest, CorruptEndOfOneDrivesLogLosesNothing) {
   write_blocks({0, 1}, 9);
   const auto records = get_drive(0).get_records();
   stop_servers_and_restart_manager();
-  std::uint64_t last_page = 1 + 2 * kMiB / kBlockSize;  // Of the log.
-  while (decode_stamps(get_device(0).get_contents(last_page * kBlockSize, kBlockSize))[0] == 0) {
-    --last_page;
-  }
-  get_device(0).corrupt_bytes((last_page - 1) * kBlockSize, 2 * kBlockSize);
+  corrupt_log_end(0);
   cluster_->start_server(get_server(0));
   ASSERT_TRUE(completes_within(get_server(0).process->server, 1s));
   ASSERT_NE(get_drive(0).get_records(), records);
   EXPECT_EQ(read_on_new_host({0, 1}), Stamps());
   exchange_drives(copy_drives());
   expect_recovery({9, 8});
+}
+
+TEST_F(ExchangedDriveTest, CorruptEndsOfTwoLogsLoseNothingAndThoseOfThreeAreRefused) {
+  for (const std::size_t corrupt_count : {2U, 3U}) {
+    SetUp();
+    write_blocks({0, 1}, 9);
+    stop_servers_and_restart_manager();
+    for (std::size_t index = 0; index < corrupt_count; ++index) {
+      corrupt_log_end(index);
+      cluster_->start_server(get_server(index));
+    }
+    EXPECT_EQ(take_new_lease().get_code(), ErrorCode::kRefused);
+    if (corrupt_count == 2) {
+      cluster_->start_server(get_server(2));
+      expect_recovery({9, 8});
+    }
+  }
 }
 
 using RemountTest = ServerFixture;
@@ -288,6 +311,34 @@ TEST_F(RemountTest, RemountOfNodesOfSeveralRacksLosesNoBlock) {
   EXPECT_THAT(read_on_new_host({0, 256}),
               ::testing::AnyOf(Stamps(256, stamp), Stamps(256, was_completed ? stamp : stamp - 1)));
   EXPECT_TRUE(wait_until_healthy());
+}
+
+// The operator corrects the mistake by inserting the new disks again.
+TEST_F(RemountTest, NoWriteDependsOnReplacedDisksThatReturnTogether) {
+  for (const std::size_t server_count : {3U, 6U}) {
+    SCOPED_TRACE(server_count);
+    start_cluster({.server_count = server_count});
+    write_blocks({0, 256}, 7);
+    Drives old_drives;
+    for (std::size_t index = 0; index < server_count; ++index) {
+      old_drives.merge(empty_drives({index}));
+      ASSERT_TRUE(wait_until_healthy());
+      get_simulator().run_for(4 * StripeClusterOptions().controller.replacement_delay + 5s);
+    }
+    write_blocks({0, 256}, 8);
+    holder_ = nullptr;
+    const Drives new_drives = exchange_drives(old_drives);
+    get_simulator().run_for(60s);
+    EXPECT_EQ(read_on_new_host({0, 256}), Stamps());
+    EXPECT_EQ(get_health(), RedundancyLevel::kCritical);
+    // A new volume would have its root and its stripes on the old disks.
+    EXPECT_FALSE(cluster_->get_controller().choose_root_group().is_ok());
+    exchange_drives(new_drives);
+    EXPECT_EQ(read_on_new_host({0, 256}), Stamps(256, 8));
+    // The groups list the old disks again, until the operator gives them up.
+    abandon_nodes({"storage0", "storage1", "storage2", "storage3", "storage4", "storage5"});
+    expect_recovery(Stamps(256, 8));
+  }
 }
 
 TEST_F(RemountTest, DriveBeneathAMountPointIsUsedAfterTheRemovalOfItsPredecessor) {

@@ -155,6 +155,26 @@ TEST_F(ServerFailureTest, WriteWaitsForASecondServer) {
   EXPECT_FALSE(find_stamp(0, 8).empty());
 }
 
+TEST_F(ServerFailureTest, NewVolumeUsesNewServersBeforeThoseOfTwoFailedRacksAreReplaced) {
+  start_cluster({.server_count = 3, .controller = {.replacement_delay = 10min}});
+  for (const std::size_t index : {1U, 2U}) {
+    cluster_->stop_server(get_server(index));
+  }
+  get_simulator().run_for(3s);
+  ASSERT_FALSE(cluster_->get_controller().choose_root_group().is_ok());
+  for (const std::size_t rack_index : {1U, 2U}) {
+    cluster_->add_server(rack_index);
+  }
+  get_simulator().run_for(3s);
+  ASSERT_TRUE(cluster_->get_controller().choose_root_group().is_ok());
+  const std::size_t group_count = get_table().get_groups().size();
+  open_new_volume(VolumeId{2});
+  write_blocks({0, 1}, 7);
+  EXPECT_THAT(read_on_new_host({0, 1}), ElementsAre(7));
+  get_simulator().run_for(3s);
+  EXPECT_EQ(get_table().get_groups().size(), group_count);
+}
+
 TEST_F(ServerFailureTest, PowerLossWithOneServerStayingDownRecovers) {
   start_three_servers();
   write_blocks(kRange, 7);

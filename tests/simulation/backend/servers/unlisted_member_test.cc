@@ -1,7 +1,6 @@
 // A member that the managers reach, but some of its peers do not.
 
 #include "server_fixture.h"
-#include "support/checkers/targets/target_check.h"
 
 namespace twinblk::stripe::testing {
 namespace {
@@ -12,6 +11,21 @@ class UnlistedMemberTest : public ServerFixture {
     for (const char* peer : peers) {
       cluster_->get_fabric().set_partitioned(name, peer, true);
     }
+  }
+
+  // Server 2 misses the write and server 1 is rolled back, so the rebuild of server 0 lacks it.
+  void replace_only_holder() {
+    start_three_servers();
+    Drives old_drives = copy_drives();
+    old_drives.erase(0);
+    old_drives.erase(2);
+    cluster_->stop_server(get_server(2));
+    write_blocks({0, 64}, 1);
+    cluster_->stop_server(get_server(0));
+    exchange_drives(std::move(old_drives));
+    cluster_->start_server(get_server(2));
+    cluster_->add_server(/*rack_index=*/0);
+    get_simulator().run_for(30s);
   }
 };
 
@@ -40,24 +54,42 @@ TEST_F(UnlistedMemberTest, LeavingDriveKeepsItsUnitsUntilItsReplacementHasListed
   EXPECT_EQ(read_on_new_host({0, 64}), Stamps(64, 1));
 }
 
+// I17.
 TEST_F(UnlistedMemberTest, ReadWaitsForTheOnlyHolderWhileItIsDown) {
-  start_three_servers();
-  Drives old_drives = copy_drives();
-  old_drives.erase(0);
-  old_drives.erase(2);
-  cluster_->stop_server(get_server(2));
-  write_blocks({0, 64}, 1);
-  cluster_->stop_server(get_server(0));
-  exchange_drives(std::move(old_drives));
-  cluster_->start_server(get_server(2));
-  cluster_->add_server(/*rack_index=*/0);
-  get_simulator().run_for(30s);
-
-  const bool has_failed = get_read_code({0, 64}) != ErrorCode::kTimeout;
-  expect_at_most("failed_read_count", has_failed ? 1 : 0, 0,
-                 ExpectedFailure{.regression_limit = 1});
+  replace_only_holder();
+  auto read = start_read({0, 64});
+  EXPECT_FALSE(completes_within(read, 60s));
+  EXPECT_THAT(cluster_->check_redundancy().warnings,
+              Contains(HasSubstr("twinblk drive remove storage0")));
   cluster_->start_server(get_server(0));
+  EXPECT_EQ(finish_read(std::move(read)), Stamps(64, 1));
   expect_recovery(Stamps(64, 1));
+  EXPECT_THAT(cluster_->check_redundancy().warnings, ElementsAre());
+}
+
+TEST_F(UnlistedMemberTest, ReadWaitsForTheOnlyHolderWhileItsDriveCannotBeLoaded) {
+  replace_only_holder();
+  get_device(0).get_options().read_error_probability = 1;
+  cluster_->start_server(get_server(0));
+  auto read = start_read({0, 64});
+  EXPECT_FALSE(completes_within(read, 60s));
+  get_device(0).get_options() = {};
+  restart_running_servers();
+  EXPECT_EQ(finish_read(std::move(read)), Stamps(64, 1));
+}
+
+TEST_F(UnlistedMemberTest, ReadFailsOnceTheOnlyHolderIsRemovedOrEmptied) {
+  for (const bool is_emptied : {false, true}) {
+    replace_only_holder();
+    auto read = start_read({0, 64});
+    ASSERT_FALSE(completes_within(read, 5s));
+    if (is_emptied) {
+      empty_drives({0});
+    } else {
+      get_server(0).record.set_is_removed(true);
+    }
+    EXPECT_EQ(run_operation(std::move(read)).get_status().get_code(), ErrorCode::kCorruption);
+  }
 }
 
 // B2.
