@@ -199,7 +199,7 @@ bool RecordIndex::insert_record(Volume& volume, const LogEntry& entry) {
   Fragment& fragment = *volume.recent_fragment_;
   fragment.slots.set_slot(key.sequence, entry.slot);
   add_to_ranges(fragment, key.sequence);
-  if (entry.slot.type == EntryType::kLost) {
+  if (entry.slot.is_damaged()) {
     fragment.damaged.insert(key.sequence);
   }
   add_cost(volume, entry.slot);
@@ -214,7 +214,7 @@ void RecordIndex::replace_record(const LogEntry& entry) {
   add_cost(volume, entry.slot);
   remove_cost(volume, *previous);
   fragment.slots.set_slot(entry.key.sequence, entry.slot);
-  if (entry.slot.type == EntryType::kLost) {
+  if (entry.slot.is_damaged()) {
     fragment.damaged.insert(entry.key.sequence);
   } else {
     fragment.damaged.erase(entry.key.sequence);

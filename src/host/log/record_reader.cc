@@ -104,13 +104,16 @@ Future<> extract_intact_records(LogState& state, RecordRun& run, std::uint64_t& 
   }
 }
 
+Future<Result<Buffer>> read_checkpoint_page(LogState& state, std::uint64_t copy) {
+  return state.device.read(copy * state.geometry.checkpoint_page_count * kBlockSize, kBlockSize);
+}
+
 // Tells a bad sector from a device that fails every read. Completes once either checkpoint's first
 // page is readable. A device on which neither stays readable after a rewrite could not be opened.
 Future<> wait_until_readable(LogState& state) {
   constexpr Duration kProbeInterval = std::chrono::milliseconds(500);
   for (std::uint64_t copy = 0;; copy = 1 - copy) {
-    const std::uint64_t offset = copy * state.geometry.checkpoint_page_count * kBlockSize;
-    const Result<Buffer> page = co_await state.device.read(offset, kBlockSize);
+    const Result<Buffer> page = co_await read_checkpoint_page(state, copy);
     if (page.is_ok()) {
       co_return;
     }
@@ -142,13 +145,11 @@ Future<> track_hung_read(LogState& state, HungReadKey key, Future<T> read) {
   }
 }
 
-}  // namespace
-
-Future<Result<BlockData>> read_unless_hung(LogState& state, RecordSlot slot, BlockRange range) {
+template <typename StartRead>
+Future<Result<BlockData>> run_unless_hung(LogState& state, RecordSlot slot, StartRead start_read) {
   if (!includes_hung_page(state, slot)) {
-    const SegmentIdentity identity =
-        state.segments.get_identity(state.geometry.get_segment_index(slot.page));
-    auto read = read_record_data(state.loop, state.device, identity, slot, range);
+    Future<Result<BlockData>> read =
+        start_read(state.segments.get_identity(state.geometry.get_segment_index(slot.page)));
     Future<> overtaken = read.is_ready() ? Future<>() : wait_until_overtaken(state);
     co_await wait_for_any(read, overtaken);
     if (read.is_ready()) {
@@ -159,6 +160,31 @@ Future<Result<BlockData>> read_unless_hung(LogState& state, RecordSlot slot, Blo
   }
   co_return make_error(ErrorCode::kTimeout, "a read of page={} exceeded timeout_s={}", slot.page,
                        kHungReadTimeout / std::chrono::seconds(1));
+}
+
+}  // namespace
+
+Future<Result<BlockData>> read_unless_hung(LogState& state, RecordSlot slot, BlockRange range) {
+  return run_unless_hung(state, slot, [&state, slot, range](const SegmentIdentity& segment) {
+    return read_record_data(state.loop, state.device, segment, slot, range);
+  });
+}
+
+Future<Result<BlockData>> read_unverified_unless_hung(LogState& state, RecordSlot slot,
+                                                      bool zeroes_unreadable_pages) {
+  return run_unless_hung(state, slot, [=, &state](const SegmentIdentity& segment) {
+    return read_unverified_record(state.device, segment, slot, zeroes_unreadable_pages);
+  });
+}
+
+Future<bool> probe_device(LogState& state) {
+  for (std::uint64_t copy = 0; copy < 2; ++copy) {
+    const Result<Buffer> page = co_await read_checkpoint_page(state, copy);
+    if (page.is_ok()) {
+      co_return true;
+    }
+  }
+  co_return false;
 }
 
 Status make_record_error(ErrorCode code, const RecordKey& key, std::string_view cause) {
@@ -181,8 +207,7 @@ Future<> read_record(LogState& state, LogEntry entry, BlockRange range,
     }
     const Status& status = data.get_status();
     data = make_record_error(status.get_code(), entry.key, status.get_message());
-  } else if (entry.slot.type != EntryType::kLost && range == entry.slot.get_header().range &&
-             state.index.is_damaged(entry.key) &&
+  } else if (range == entry.slot.get_header().range && state.index.is_damaged(entry.key) &&
              state.index.find_slot(entry.key)->page == entry.slot.page) {
     state.index.mark_intact(entry.key);
   }

@@ -16,6 +16,13 @@ Status make_record_error(ErrorCode code, const RecordKey& key, std::string_view 
 // later one. Until that read ends, the same record fails at once. The caller pins the segment.
 Future<Result<BlockData>> read_unless_hung(LogState& state, RecordSlot slot, BlockRange range);
 
+// The same for read_unverified_record().
+Future<Result<BlockData>> read_unverified_unless_hung(LogState& state, RecordSlot slot,
+                                                      bool zeroes_unreadable_pages);
+
+// Returns true if the first page of either checkpoint is readable.
+Future<bool> probe_device(LogState& state);
+
 // See WriteLog::read(). `range` lies inside the data record `entry`.
 Future<> read_record(LogState& state, LogEntry entry, BlockRange range,
                      Promise<Result<BlockData>> result);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "host/log/bad_sector_timeout.h"
 #include "host/log/record_reader.h"
 #include "host/log/segment_io.h"
 
@@ -16,8 +17,6 @@ constexpr Duration kMinSegmentAge = std::chrono::seconds(3);
 constexpr Duration kEvacuationPollInterval = std::chrono::seconds(1);
 constexpr Duration kReadRetryDelay = std::chrono::milliseconds(50);
 constexpr int kReadAttemptCount = 3;
-// Giving up erases the data, which a reset of the device may make readable again.
-constexpr Duration kMaxReadErrorDuration = std::chrono::seconds(30);
 constexpr std::uint64_t kMaxChunkCostPages = 256;
 constexpr std::size_t kSliceEntryCount = 128;
 
@@ -184,8 +183,7 @@ Future<> Relocator::relocate_segment(std::uint32_t index) {
 Future<> Relocator::relocate_records(std::span<const LogEntry> entries) {
   while (!entries.empty() && !has_failed_entry_) {
     std::uint64_t work_pages = 0;  // Read on this thread since the last yield.
-    std::vector<LogEntry> chunk;
-    std::vector<Future<Result<BlockData>>> reads;
+    std::vector<Future<StoredRecord>> reads;
     for (std::uint64_t cost_pages = 0; !entries.empty() && cost_pages < kMaxChunkCostPages;
          entries = entries.subspan(1)) {
       if (work_pages >= kSliceBlockCount || entries.size() % kSliceEntryCount == 0) {
@@ -194,28 +192,18 @@ Future<> Relocator::relocate_records(std::span<const LogEntry> entries) {
       }
       if (is_live(entries.front())) {
         const RecordSlot slot = *state_.index.find_slot(entries.front().key);
-        chunk.push_back({entries.front().key, slot});
-        reads.push_back(read_with_retries(chunk.back()));
+        reads.push_back(read_for_relocation({entries.front().key, slot}));
         cost_pages += slot.get_cost_pages();
         work_pages += reads.back().is_ready() ? slot.get_cost_pages() : 0;
       }
     }
-    std::vector<Result<BlockData>> results;
-    for (Future<Result<BlockData>>& read : reads) {
-      Result<BlockData> result = co_await read;
-      results.push_back(std::move(result));
+    for (Future<StoredRecord>& read : reads) {
+      co_await wait_for_any(read);
     }
-    for (std::size_t position = 0; position < chunk.size(); ++position) {
-      Result<BlockData>& data = results[position];
-      if (RecordSlot& slot = chunk[position].slot; !data.is_ok()) {
-        COUNT_PROBE("log.lost_record_relocated");
-        slot.type = EntryType::kLost;
-      } else if (slot.type == EntryType::kData) {
-        slot.digest = compute_digest(data->checksums);
-        slot.checksum_function = ChecksumFunction::kXxh3;
-      }
+    for (Future<StoredRecord>& read : reads) {
+      StoredRecord record = read.take_value();
       ++pending_count_;
-      stream_.enqueue_entry(chunk[position], data.is_ok() ? *std::move(data) : BlockData(),
+      stream_.enqueue_entry(record.entry, std::move(record.data),
                             std::bind_front(&Relocator::complete_entry, this));
     }
     while (pending_count_ > 0) {
@@ -228,32 +216,59 @@ Future<> Relocator::relocate_records(std::span<const LogEntry> entries) {
   }
 }
 
-Future<Result<BlockData>> Relocator::read_with_retries(LogEntry entry) {
-  const RecordSlot slot = entry.slot;
+Future<Relocator::StoredRecord> Relocator::read_for_relocation(LogEntry entry) {
+  RecordSlot& slot = entry.slot;
   if (slot.type != EntryType::kData) {
-    co_return BlockData();
+    co_return StoredRecord{entry};
   }
-  const BlockRange range = slot.get_header().range;
-  Result<BlockData> data = co_await read_unless_hung(state_, slot, range);
-  Duration error_duration{};
-  for (int attempt = 1; !data.is_ok(); ++attempt) {
-    const ErrorCode code = data.get_status().get_code();
-    error_duration += code == ErrorCode::kIoError ? kReadRetryDelay : Duration();
+  // Since then, each attempt has had an I/O error on an otherwise readable device.
+  TimePoint error_start_time = state_.loop.get_time();
+  for (int attempt = 1;; ++attempt) {
+    Result<BlockData> data = co_await read_unless_hung(state_, slot, slot.get_header().range);
+    if (data.is_ok()) {
+      slot.digest = compute_digest(data->checksums);
+      slot.checksum_function = ChecksumFunction::kXxh3;
+      slot.has_bad_blocks = 0;
+      StoredRecord record{entry, *std::move(data)};
+      co_return std::move(record);
+    }
     if (attempt >= kReadAttemptCount) {
-      const bool may_recover =
-          code == ErrorCode::kTimeout ||
-          (code == ErrorCode::kIoError && error_duration < kMaxReadErrorDuration);
       // I12: the record's repair from another copy may be waiting for this relocation.
-      if (!may_recover || !is_live(entry) || appends_.has_record(entry.key)) {
-        break;
+      const bool is_needed = is_live(entry) && !appends_.has_record(entry.key);
+      // Giving up erases a sector, which a reset of the device may make readable again.
+      const bool may_erase =
+          !is_needed || state_.loop.get_time() >= error_start_time + kBadSectorTimeout;
+      const ErrorCode code = data.get_status().get_code();
+      if (code == ErrorCode::kCorruption || (code == ErrorCode::kIoError && may_erase)) {
+        data = co_await read_unverified_unless_hung(state_, slot, may_erase);
       }
-      // The lease holder then rewrites it from the other copy, if there is one.
-      state_.index.mark_damaged(entry.key);
+      if (data.is_ok()) {
+        COUNT_PROBE("log.damaged_record_relocated");
+        slot.has_bad_blocks = 1;
+        StoredRecord record{entry, *std::move(data)};
+        co_return std::move(record);
+      }
+      const ErrorCode last_code = data.get_status().get_code();
+      if (!is_needed || last_code == ErrorCode::kCorruption ||
+          (last_code == ErrorCode::kIoError && may_erase)) {
+        COUNT_PROBE("log.lost_record_relocated");
+        slot.type = EntryType::kLost;
+        co_return StoredRecord{entry};
+      }
+      if (is_live(entry)) {
+        // The lease holder then rewrites it from the other copy, if there is one.
+        state_.index.mark_damaged(entry.key);
+      }
     }
     co_await state_.loop.sleep_for(kReadRetryDelay);
-    data = co_await read_unless_hung(state_, slot, range);
+    bool is_bad_sector = false;
+    if (data.get_status().get_code() == ErrorCode::kIoError) {
+      is_bad_sector = co_await probe_device(state_);
+    }
+    if (!is_bad_sector) {
+      error_start_time = state_.loop.get_time();
+    }
   }
-  co_return data;
 }
 
 void Relocator::complete_entry(const LogEntry& entry, const Status& status) {

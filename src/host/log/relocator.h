@@ -28,6 +28,11 @@ class Relocator {
     bool has_transient_segment = false;         // One that will be sealed or freed without help.
   };
 
+  struct StoredRecord {
+    LogEntry entry;
+    BlockData data;
+  };
+
   Future<> run();
   Future<> start_next_step();
   Survey survey_segments() const;
@@ -37,7 +42,8 @@ class Relocator {
 
   Future<> relocate_segment(std::uint32_t index);
   Future<> relocate_records(std::span<const LogEntry> entries);
-  Future<Result<BlockData>> read_with_retries(LogEntry entry);
+  // Keeps as many blocks of a damaged record as it can.
+  Future<StoredRecord> read_for_relocation(LogEntry entry);
   bool is_live(const LogEntry& entry) const;
   void complete_entry(const LogEntry& entry, const Status& status);
 

@@ -121,6 +121,80 @@ TEST_F(LogSpaceTest, RelocatedCorruptRecordStaysListedAsDamaged) {
   expect_records(1, 35);
 }
 
+// A record of three blocks, high in the log, whose middle block is bad.
+class DamagedRelocationTest : public LogSpaceTest {
+ protected:
+  void SetUp() override {
+    LogSpaceTest::SetUp();
+    log->set_space_limit(12 * kMiB);
+    scatter_records(35);
+    ASSERT_TRUE(is_ok(append_record(record.key, 3)));
+    bad_page = find_data_page(record.key) + 1;
+  }
+
+  void expect_intact_blocks() {
+    EXPECT_TRUE(log->is_damaged(record.key));
+    for (const std::uint64_t offset : {0U, 1U, 2U}) {
+      const Result<BlockData> data =
+          simulator.run_until_ready(log->read(record.key, {record.header.range.first + offset, 1}));
+      ASSERT_EQ(data.get_status().get_code(),
+                offset == 1 ? ErrorCode::kCorruption : ErrorCode::kOk);
+      EXPECT_TRUE(offset == 1 || are_equal(*data, record.data.get_slice(offset, 1)));
+    }
+  }
+
+  const Record record = make_record(make_key(3, 1), 3);
+  std::uint64_t bad_page = 0;
+};
+
+TEST_F(DamagedRelocationTest, IntactBlocksOfACorruptRecordAreKept) {
+  corrupt_page(bad_page);
+  lower_limit_and_wait();
+  expect_intact_blocks();
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_TRUE(is_ok(restart()));
+    expect_intact_blocks();
+  }
+  ASSERT_TRUE(is_ok(append_record(record.key, 3)));
+  ASSERT_TRUE(is_ok(restart()));
+  EXPECT_FALSE(log->is_damaged(record.key));
+  EXPECT_TRUE(is_ok(verify_record(record.key, 3)));
+}
+
+TEST_F(DamagedRelocationTest, IntactBlocksOfAReplayedRecordAreKept) {
+  corrupt_page(bad_page);
+  ASSERT_TRUE(is_ok(restart()));
+  lower_limit_and_wait();
+  expect_intact_blocks();
+}
+
+TEST_F(DamagedRelocationTest, IntactBlocksBesideABadSectorAreKept) {
+  interceptor.unreadable_pages.insert(bad_page);
+  log->set_space_limit(2 * kMiB);
+  simulator.run_for(std::chrono::minutes(6));
+  ASSERT_LE(log->get_used_end(), 2 * kMiB);
+  expect_intact_blocks();
+}
+
+TEST_F(DamagedRelocationTest, SectorThatFailsForFourMinutesIsKept) {
+  interceptor.unreadable_pages.insert(bad_page);
+  log->set_space_limit(2 * kMiB);
+  simulator.run_for(std::chrono::minutes(4));
+  interceptor.unreadable_pages.clear();
+  lower_limit_and_wait();
+  EXPECT_TRUE(is_ok(verify_record(record.key, 3)));
+}
+
+TEST_F(DamagedRelocationTest, DeviceThatFailsAllReadsLosesNothing) {
+  device.get_options().read_error_probability = 1;
+  log->set_space_limit(2 * kMiB);
+  simulator.run_for(std::chrono::minutes(6));
+  device.get_options().read_error_probability = 0;
+  lower_limit_and_wait();
+  EXPECT_TRUE(is_ok(verify_record(record.key, 3)));
+  expect_records(1, 35);
+}
+
 TEST_F(LogSpaceTest, RelocationOutlastsTransientReadErrors) {
   log->set_space_limit(12 * kMiB);
   scatter_records(35);

@@ -52,7 +52,8 @@ Future<Result<BlockData>> read_whole_record(EventLoop& loop, Device& device, Rec
 // Reads a chunk one page at a time, with zeroes in place of each unreadable page.
 Future<Result<Buffer>> salvage_pages(Device& device, std::uint64_t first_page,
                                      std::uint64_t page_count,
-                                     std::set<std::uint64_t>& unreadable_pages) {
+                                     std::set<std::uint64_t>& unreadable_pages,
+                                     std::uint64_t max_unreadable_count) {
   BufferList pages;
   for (std::uint64_t page = first_page; page < first_page + page_count; ++page) {
     Result<Buffer> bytes = co_await read_pages(device, page, 1);
@@ -61,7 +62,7 @@ Future<Result<Buffer>> salvage_pages(Device& device, std::uint64_t first_page,
     }
     if (bytes.is_ok()) {
       pages.push_back(*bytes);
-    } else if (unreadable_pages.size() < kMaxUnreadablePages) {
+    } else if (unreadable_pages.size() < max_unreadable_count) {
       unreadable_pages.insert(page);
       COUNT_PROBE("log.unreadable_page_skipped");
       append_zeroes(pages, kBlockSize);
@@ -88,10 +89,7 @@ Future<std::optional<BlockData>> verify_digest_in_slices(EventLoop& loop, Buffer
 
 Future<Result<BlockData>> read_record_data(EventLoop& loop, Device& device, SegmentIdentity segment,
                                            RecordSlot slot, BlockRange range) {
-  // A replay leaves the pages of a damaged record in place, so its intact blocks remain readable.
-  if (slot.type == EntryType::kLost &&
-      (slot.header_distance == 0 ||
-       std::uint64_t{slot.page} + slot.block_count > segment.end_page)) {
+  if (slot.type == EntryType::kLost) {
     co_return make_error(ErrorCode::kCorruption,
                          "the data was unreadable when it was relocated or replayed");
   }
@@ -136,6 +134,28 @@ Future<Result<BlockData>> read_record_data(EventLoop& loop, Device& device, Segm
   co_return header_page.is_ok() ? error : header_page.get_status();
 }
 
+Future<Result<BlockData>> read_unverified_record(Device& device, SegmentIdentity segment,
+                                                 RecordSlot slot, bool zeroes_unreadable_pages) {
+  const Result<Buffer> header_page =
+      co_await read_pages(device, slot.page - slot.header_distance, 1);
+  CO_RETURN_IF_ERROR(header_page);
+  BlockData data{.key_id = slot.key_id};
+  if (slot.header_distance > 0) {
+    data.checksums = extract_checksums(header_page, segment, slot);
+  }
+  if (data.checksums.empty()) {
+    co_return make_error(ErrorCode::kCorruption, "the blocks from page={} on have no checksums",
+                         slot.page);
+  }
+  std::set<std::uint64_t> unreadable_pages;
+  const Result<Buffer> bytes =
+      co_await salvage_pages(device, slot.page, slot.block_count, unreadable_pages,
+                             zeroes_unreadable_pages ? kMaxRecordDataBlocks : 0);
+  CO_RETURN_IF_ERROR(bytes);
+  data.bytes = *bytes;
+  co_return std::move(data);
+}
+
 Future<Result<EntryList>> read_summary(Device& device, SegmentIdentity segment) {
   const Result<Buffer> last_page = co_await read_pages(device, segment.end_page - 1, 1);
   CO_RETURN_IF_ERROR(last_page);
@@ -169,7 +189,8 @@ Future<Result<SegmentFindings>> scan_segment(Device& device, SegmentIdentity seg
     if (!chunk.is_ok()) {
       const std::uint64_t page = segment.first_page + image.chunks.size() * kScanChunkPages;
       const std::uint64_t page_count = std::min(kScanChunkPages, segment.end_page - page);
-      chunk = co_await salvage_pages(device, page, page_count, image.unreadable_pages);
+      chunk = co_await salvage_pages(device, page, page_count, image.unreadable_pages,
+                                     kMaxUnreadablePages);
       CO_RETURN_IF_ERROR(chunk);
     }
     image.chunks.push_back(*chunk);

@@ -16,6 +16,11 @@ namespace twinblk::log_internal {
 Future<Result<BlockData>> read_record_data(EventLoop& loop, Device& device, SegmentIdentity segment,
                                            RecordSlot slot, BlockRange range);
 
+// Returns the stored pages of a data record with the checksums of its batch header, which a bad
+// block does not match.
+Future<Result<BlockData>> read_unverified_record(Device& device, SegmentIdentity segment,
+                                                 RecordSlot slot, bool zeroes_unreadable_pages);
+
 Future<Result<EntryList>> read_summary(Device& device, SegmentIdentity segment);
 Future<Status> write_summary(Device& device, const SegmentIdentity& segment, BufferList pages);
 

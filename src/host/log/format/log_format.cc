@@ -40,6 +40,7 @@ std::optional<LogEntry> read_entry(ByteReader& reader) {
   slot.header_distance = packed_fields / kPageSectorCount & kHeaderDistanceMask;
   slot.type = static_cast<EntryType>(packed_fields >> 16 & 7);
   slot.checksum_function = static_cast<ChecksumFunction>(packed_fields >> 24 & 1);
+  slot.has_bad_blocks = packed_fields >> 25 & 1;
   const bool is_exact =
       encode_entry(entry).back() == (std::uint64_t{packed_fields} << 32 | count_and_sector);
   return is_exact && slot.type <= EntryType::kCommitMark ? std::optional(entry) : std::nullopt;
@@ -213,9 +214,9 @@ EncodedEntry encode_entry(const LogEntry& entry) {
   const auto join_words = [](std::uint64_t first, std::uint64_t second) {
     return first | second << 32;
   };
-  const std::uint64_t packed_fields = slot.header_distance * kPageSectorCount |
-                                      to_integer(slot.type) << 16 |
-                                      to_integer(slot.checksum_function) << 24;
+  const std::uint64_t packed_fields =
+      slot.header_distance * kPageSectorCount | to_integer(slot.type) << 16 |
+      to_integer(slot.checksum_function) << 24 | std::uint64_t{slot.has_bad_blocks} << 25;
   static_assert(std::endian::native == std::endian::little);
   return {to_integer(entry.key.volume_id),      to_integer(entry.key.epoch),
           to_integer(entry.key.sequence),       join_words(slot.first_block, slot.page),
@@ -230,8 +231,15 @@ Result<EntryList> decode_summary(std::span<const std::byte> bytes, const Segment
   list.entries.reserve(frame->body.size() / kEntrySize);
   ByteReader reader(frame->body);
   while (!reader.is_at_end()) {
-    const Result<LogEntry> entry = decode_entry(reader, frame->header.version, segment);
+    Result<LogEntry> entry = decode_entry(reader, frame->header.version, segment);
     RETURN_IF_ERROR(entry);
+    // The replay of an earlier release gave this type to a record whose pages it left in place.
+    if (RecordSlot& slot = entry->slot;
+        slot.type == EntryType::kLost && slot.header_distance > 0 &&
+        std::uint64_t{slot.page} + slot.block_count <= segment.end_page) {
+      slot.type = EntryType::kData;
+      slot.has_bad_blocks = 1;
+    }
     list.entries.push_back(*entry);
   }
   return list;

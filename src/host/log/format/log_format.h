@@ -63,7 +63,7 @@ struct SegmentIdentity {
 enum class EntryType : std::uint32_t {
   kData = 0,
   kZero = 1,
-  kLost = 2,  // A data record whose data was unreadable at a relocation or a replay.
+  kLost = 2,  // A data record of which no block could be verified when it was relocated.
   kTrim = 3,
   kCommitMark = 4,
   // 5 is reserved for snapshots.
@@ -86,7 +86,10 @@ struct RecordSlot {
   std::uint32_t header_distance : 7 = 0;
   EntryType type : 3 = EntryType::kData;
   ChecksumFunction checksum_function : 1 = ChecksumFunction::kXxh3;
+  // Of kData: a replay or a relocation could not verify some blocks. The others are readable.
+  std::uint32_t has_bad_blocks : 1 = 0;
 
+  bool is_damaged() const { return type == EntryType::kLost || has_bad_blocks != 0; }
   bool is_record() const { return type < EntryType::kTrim; }
   std::uint64_t get_data_page_count() const { return type == EntryType::kData ? block_count : 0U; }
   std::uint64_t get_cost_pages() const { return 1 + get_data_page_count(); }

@@ -129,7 +129,7 @@ class Replayer {
       }
     }
     for (LogEntry entry : segment.corrupt_entries) {
-      entry.slot.type = EntryType::kLost;
+      entry.slot.has_bad_blocks = 1;
       if (state_.index.insert_record(entry)) {
         COUNT_PROBE("log.corrupt_record_kept");
         segment.contents.entries.push_back(entry);
