@@ -141,7 +141,8 @@ Future<> Destager::destage_continuously() {
   Sequence due_sequence = index_.get_committed_sequence();
   TimePoint dirty_time = loop_.get_time();  // No record above due_sequence is older.
   Sequence end{};                           // Of the latest span.
-  LossPolicy loss_policy = LossPolicy::kNone;
+  ExpiredBlocks expired_blocks;
+  bool has_overwritten_block = false;
   co_await damage_.verify_lost_ranges(contents_.get_backend());
   while (!scope_.is_ended) {
     const Sequence destaged = index_.get_destaged_sequence();
@@ -162,15 +163,19 @@ Future<> Destager::destage_continuously() {
     }
     // A repeated span never shrinks, since the read cache may have its blocks already. One that
     // includes the overwrite of a damaged record does not need that record.
-    end = is_log_damage(status_) ? index_.get_committed_sequence() : std::max(end, find_span_end());
+    end = std::exchange(has_overwritten_block, false) || is_log_damage(status_)
+              ? index_.get_committed_sequence()
+              : std::max(end, find_span_end());
     // B9. No snapshot is taken below the committed sequence, so this shrinks no repeated span.
     end = std::min(end, scope_.pending_snapshots.find_next_cut(destaged).value_or(end));
-    DirtyExtent unreadable_extent;
+    std::vector<DirtyExtent> unreadable_extents;
     {
-      SpanReader span(scope_, contents_, std::exchange(loss_policy, LossPolicy::kNone));
+      SpanReader span(scope_, contents_, expired_blocks, is_log_damage(status_));
       status_ = co_await commit_span(span, end);
-      unreadable_extent = span.get_unreadable_extent();
+      unreadable_extents = span.get_unreadable_extents();
     }
+    expired_blocks.erase(expired_blocks.begin(),
+                         expired_blocks.lower_bound({index_.get_destaged_sequence() + 1, 0}));
     // Every error but that of a read has ended the session.
     if (!status_.is_ok() && !scope_.is_ended) {
       COUNT_PROBE("host.destage_round_failed");
@@ -178,7 +183,8 @@ Future<> Destager::destage_continuously() {
       if (!status.is_ok()) {
         handle_failure(status);
       }
-      loss_policy = co_await damage_.wait_for_extent(unreadable_extent, status_);
+      has_overwritten_block =
+          co_await damage_.wait_for_extents(std::move(unreadable_extents), status_, expired_blocks);
     }
   }
 }

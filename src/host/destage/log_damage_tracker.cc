@@ -2,11 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "backend/api/extents.h"
 #include "base/block_ranges.h"
 #include "base/probe.h"
+#include "host/log/bad_sector_timeout.h"
 
 namespace twinblk {
 namespace {
@@ -14,7 +16,6 @@ namespace {
 constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
 // For how long every read must have failed before a block is marked as lost.
 constexpr Duration kCorruptionTimeout = std::chrono::seconds(10);
-constexpr Duration kDeviceErrorTimeout = std::chrono::minutes(5);
 constexpr Duration kPublicationTimeout = std::chrono::seconds(2);
 constexpr Duration kPublicationRetryInterval = std::chrono::seconds(1);
 // The last range of a record also covers all further ones.
@@ -75,49 +76,63 @@ Future<> LogDamageTracker::publish_lost_ranges() {
   }
 }
 
-Future<Status> LogDamageTracker::read_needed_parts(DirtyExtent extent, bool may_skip_overwritten) {
-  DirtyExtents parts{extent};
+bool LogDamageTracker::is_overwritten(const DirtyExtent& block) const {
   // B9: a snapshot needs the blocks that only later records overwrite.
-  if (may_skip_overwritten &&
-      !scope_.pending_snapshots.find_next_cut(index_.get_destaged_sequence())) {
-    parts = index_.find_extents(extent.range);
-  }
-  for (const DirtyExtent& part : parts) {
-    if (part.sequence == extent.sequence) {
-      const Result<BlockData> data =
-          co_await scope_.log_reader.read_blocks_in_background(part.sequence, part.range);
-      CO_RETURN_IF_ERROR(data);
-    }
-  }
-  co_return Status();
+  return !scope_.pending_snapshots.find_next_cut(index_.get_destaged_sequence()) &&
+         std::ranges::count(index_.find_extents(block.range), block.sequence,
+                            &DirtyExtent::sequence) == 0;
 }
 
-Future<LossPolicy> LogDamageTracker::wait_for_extent(DirtyExtent extent, Status& status) {
+Future<bool> LogDamageTracker::wait_for_extents(std::vector<DirtyExtent> extents, Status& status,
+                                                ExpiredBlocks& expired_blocks) {
   EventLoop& loop = scope_.context.loop;
-  for (TimePoint damage_time = loop.get_time(); !scope_.is_ended;) {
-    co_await loop.sleep_for(kRetryInterval);
-    const Status error = co_await read_needed_parts(extent, is_log_damage(status));
-    if (error.is_ok()) {
-      break;
+  std::vector<DirtyExtent> blocks;
+  for (const DirtyExtent& extent : extents) {
+    for (std::uint64_t block = extent.range.first; block < extent.range.get_end(); ++block) {
+      blocks.push_back({{block, 1}, extent.sequence});
     }
-    status = error;
-    if (!is_log_damage(error) || !is_log_available_()) {
-      damage_time = loop.get_time();
-      continue;
-    }
-    const bool is_corrupt = error.get_code() == ErrorCode::kCorruption;
-    const Duration timeout = is_corrupt ? kCorruptionTimeout : kDeviceErrorTimeout;
-    if (loop.get_time() >= damage_time + timeout) {
-      co_return is_corrupt ? LossPolicy::kCorruptBlocks : LossPolicy::kUnreadableBlocks;
-    }
-    status =
-        make_error(error.get_code(),
-                   "the unreadable blocks in offset_bytes={} size_bytes={} count as lost after "
-                   "timeout_s={}, unless they are overwritten: {}",
-                   extent.range.first * kBlockSize, extent.range.get_size_bytes(),
-                   timeout / std::chrono::seconds(1), error.get_message());
   }
-  co_return LossPolicy::kNone;
+  bool has_overwritten_block = false;
+  for (TimePoint damage_time = loop.get_time(); !scope_.is_ended && !blocks.empty();) {
+    co_await loop.sleep_for(kRetryInterval);
+    const std::vector<DirtyExtent> pending_blocks = std::exchange(blocks, {});
+    bool is_interrupted = false;  // No further block is read in this pass.
+    for (const DirtyExtent& block : pending_blocks) {
+      // While a copy is absent, the other records of a longer span may be unreadable too.
+      if ((is_log_damage(status) || is_log_available_()) && is_overwritten(block)) {
+        has_overwritten_block = true;
+        continue;
+      }
+      if (is_interrupted) {
+        blocks.push_back(block);
+        continue;
+      }
+      const Result<BlockData> data =
+          co_await scope_.log_reader.read_blocks_in_background(block.sequence, block.range);
+      if (data.is_ok()) {
+        continue;
+      }
+      status = data.get_status();
+      const ErrorCode code = status.get_code();
+      const Duration timeout =
+          code == ErrorCode::kCorruption ? kCorruptionTimeout : kBadSectorTimeout;
+      is_interrupted = !is_log_damage(status) || !is_log_available_();
+      if (is_interrupted) {
+        damage_time = loop.get_time();
+      } else if (loop.get_time() >= damage_time + timeout) {
+        expired_blocks[{block.sequence, block.range.first}] = code;
+        continue;
+      } else {
+        status = make_error(code,
+                            "the unreadable block at offset_bytes={} counts as lost after "
+                            "timeout_s={}, unless it is overwritten: {}",
+                            block.range.first * kBlockSize, timeout / std::chrono::seconds(1),
+                            data.get_status().get_message());
+      }
+      blocks.push_back(block);
+    }
+  }
+  co_return has_overwritten_block;
 }
 
 void LogDamageTracker::record_writes(const std::vector<Extent>& extents) {

@@ -18,10 +18,11 @@ class LogDamageTracker {
   // Call it before the first span. It drops the recorded ranges that `backend` can read, as after a
   // revert or an interrupted commit.
   Future<> verify_lost_ranges(BackendVolume& backend);
-  // Repeats only the read of `extent`, which has failed with `status`, and keeps `status` current.
-  // Completes with the policy of the next span. That span must reach the last committed record or
-  // the next snapshot if is_log_damage(status), because the extent may have been overwritten.
-  Future<LossPolicy> wait_for_extent(DirtyExtent extent, Status& status);
+  // Repeats only the reads of `extents`, which have failed with `status`, and keeps `status`
+  // current. Completes when each block was readable or overwritten, or is in `expired_blocks`.
+  // Returns true if one was overwritten. The next span must then reach the last committed record.
+  Future<bool> wait_for_extents(std::vector<DirtyExtent> extents, Status& status,
+                                ExpiredBlocks& expired_blocks);
   // Call with the extents of each round.
   void record_writes(const std::vector<Extent>& extents);
   // Call it before a commit. Changed ranges are stored in the volume's record, and this waits for
@@ -31,7 +32,7 @@ class LogDamageTracker {
   Status get_loss_status() const;
 
  private:
-  Future<Status> read_needed_parts(DirtyExtent extent, bool may_skip_overwritten);
+  bool is_overwritten(const DirtyExtent& block) const;
   Future<> store_lost_ranges();
 
   LeaseScope& scope_;

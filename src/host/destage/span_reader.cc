@@ -10,7 +10,6 @@
 namespace twinblk {
 namespace {
 
-constexpr Duration kLossConfirmationDelay = std::chrono::seconds(1);
 // Guest requests run between slices, which take about 10 microseconds.
 constexpr std::size_t kExtentsPerSlice = 32;
 constexpr std::size_t kListedExtentsPerSlice = 256;
@@ -64,8 +63,15 @@ Future<Result<std::vector<Extent>>> SpanReader::read_round(std::uint64_t max_io_
   }
   const std::span extents = std::span(extents_).subspan(first_index, taken_count_ - first_index);
   Result<std::vector<Extent>> round = co_await read_extents(extents);
-  if (is_log_damage(round.get_status()) && loss_policy_ != LossPolicy::kNone) {
-    round = co_await read_damaged_extents(extents);
+  if (is_log_damage(round.get_status()) && follows_damage_) {
+    std::vector<DirtyExtent> failed_blocks;
+    round = co_await read_damaged_extents(extents, failed_blocks);
+    if (is_log_damage(round.get_status())) {
+      if (!expired_blocks_.empty()) {
+        co_await find_later_damage(failed_blocks);
+      }
+      unreadable_extents_ = std::move(failed_blocks);
+    }
   }
   if (!round.is_ok()) {
     taken_count_ = first_index;
@@ -73,12 +79,11 @@ Future<Result<std::vector<Extent>>> SpanReader::read_round(std::uint64_t max_io_
   co_return std::move(round);
 }
 
-// The copies may be damaged in different blocks of one record. Only one extent has failed for the
-// whole timeout, so a block counts as lost only if its own read fails again after a delay.
+// The copies may be damaged in different blocks of one record.
 Future<Result<std::vector<Extent>>> SpanReader::read_damaged_extents(
-    std::span<const DirtyExtent> extents) {
+    std::span<const DirtyExtent> extents, std::vector<DirtyExtent>& failed_blocks) {
   std::vector<Extent> round;
-  std::vector<std::pair<std::size_t, DirtyExtent>> failed_blocks;  // By index in `round`.
+  Status damage;
   for (const DirtyExtent& extent : extents) {
     Result<std::vector<Extent>> whole = co_await read_extents(std::span(&extent, 1));
     if (!is_log_damage(whole.get_status())) {
@@ -89,28 +94,38 @@ Future<Result<std::vector<Extent>>> SpanReader::read_damaged_extents(
     for (std::uint64_t block = extent.range.first; block < extent.range.get_end(); ++block) {
       const DirtyExtent part{{block, 1}, extent.sequence};
       Result<Extent> data = co_await read_backlog_extent(part);
-      if (is_log_damage(data.get_status())) {
-        failed_blocks.emplace_back(round.size(), part);
-        data = Extent{.range = part.range, .is_lost = true};
+      const ErrorCode code = data.get_status().get_code();
+      const auto expired = expired_blocks_.find({part.sequence, block});
+      if (data.is_ok()) {
+        round.push_back(*std::move(data));
+      } else if (!is_log_damage(data.get_status())) {
+        unreadable_extents_ = {part};
+        co_return data.get_status();
+      } else if (expired != expired_blocks_.end() &&
+                 (code == ErrorCode::kCorruption || code == expired->second)) {
+        round.push_back({.range = part.range, .is_lost = true});
+      } else {
+        failed_blocks.push_back(part);
+        damage = data.get_status();
       }
-      CO_RETURN_IF_ERROR(data);
-      round.push_back(*std::move(data));
     }
   }
-  if (!failed_blocks.empty()) {
-    co_await scope_.context.loop.sleep_for(kLossConfirmationDelay);
-  }
-  for (const auto& [index, part] : failed_blocks) {
-    Result<Extent> data = co_await read_backlog_extent(part);
-    const ErrorCode code = data.get_status().get_code();
-    if (code != ErrorCode::kCorruption &&
-        (code != ErrorCode::kIoError || loss_policy_ != LossPolicy::kUnreadableBlocks)) {
-      unreadable_extent_ = part;
-      CO_RETURN_IF_ERROR(data);
-      round[index] = *std::move(data);
-    }
-  }
+  CO_RETURN_IF_ERROR(damage);
   co_return std::move(round);
+}
+
+Future<> SpanReader::find_later_damage(std::vector<DirtyExtent>& failed_blocks) {
+  for (auto rest = std::span<const DirtyExtent>(extents_).subspan(taken_count_); !rest.empty();) {
+    const auto batch = rest.first(std::min(rest.size(), kMaxBatchExtents));
+    rest = rest.subspan(batch.size());
+    Result<std::vector<Extent>> extents = co_await read_extents(batch);
+    if (is_log_damage(extents.get_status())) {
+      extents = co_await read_damaged_extents(batch, failed_blocks);
+    }
+    if (!extents.is_ok() && !is_log_damage(extents.get_status())) {
+      co_return;
+    }
+  }
 }
 
 Future<Result<std::vector<Extent>>> SpanReader::read_extents(std::span<const DirtyExtent> extents) {
@@ -174,7 +189,7 @@ Future<Status> SpanReader::read_batch(std::span<const LogSource> batch) {
   for (auto& [source, read] : reads) {
     Result<Extent> extent = co_await read;
     if (!extent.is_ok()) {
-      unreadable_extent_ = source.extent;
+      unreadable_extents_ = {source.extent};
       co_return extent.get_status();
     }
     *source.output = std::move(*extent);

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "base/interval_map.h"
@@ -10,12 +12,9 @@
 
 namespace twinblk {
 
-// Which blocks a span marks as lost, instead of failing.
-enum class LossPolicy : std::uint8_t {
-  kNone,
-  kCorruptBlocks,     // Those that fail their checksum on every copy.
-  kUnreadableBlocks,  // Also those for which a copy reports a device error.
-};
+// The blocks that have been unreadable on every copy for their timeout, by sequence and block, with
+// the last error. A span marks one as lost if it fails again, unless kCorruption became kIoError.
+using ExpiredBlocks = std::map<std::pair<Sequence, std::uint64_t>, ErrorCode>;
 
 // True for an error of LogReader to which every copy has contributed an answer.
 inline bool is_log_damage(const Status& status) {
@@ -28,8 +27,13 @@ class SpanReader {
  public:
   static constexpr std::uint64_t kMaxRoundBlockCount = 1024;
 
-  SpanReader(LeaseScope& scope, VolumeContents& contents, LossPolicy loss_policy)
-      : scope_(scope), contents_(contents), loss_policy_(loss_policy) {}
+  // With `follows_damage`, a damaged record is read again one block at a time.
+  SpanReader(LeaseScope& scope, VolumeContents& contents, const ExpiredBlocks& expired_blocks,
+             bool follows_damage)
+      : scope_(scope),
+        contents_(contents),
+        expired_blocks_(expired_blocks),
+        follows_damage_(follows_damage) {}
 
   // Call it once, before the others. The span has the records above `start` through `end`.
   Future<> index_records(Sequence start, Sequence end);
@@ -42,8 +46,9 @@ class SpanReader {
   std::size_t get_extent_count() const { return extents_.size(); }
   // The number of extents in the rounds that have begun.
   std::size_t get_taken_count() const { return taken_count_; }
-  // The cause of the last failed round.
-  const DirtyExtent& get_unreadable_extent() const { return unreadable_extent_; }
+  // The causes of the last failed round. Once any block has expired, they include the damaged
+  // blocks of all later rounds, so that those share one timeout.
+  const std::vector<DirtyExtent>& get_unreadable_extents() const { return unreadable_extents_; }
 
  private:
   // An extent whose data is not in memory.
@@ -54,7 +59,9 @@ class SpanReader {
 
   std::uint64_t count_data_blocks(const DirtyExtent& extent) const;
   Future<Result<std::vector<Extent>>> read_extents(std::span<const DirtyExtent> extents);
-  Future<Result<std::vector<Extent>>> read_damaged_extents(std::span<const DirtyExtent> extents);
+  Future<Result<std::vector<Extent>>> read_damaged_extents(std::span<const DirtyExtent> extents,
+                                                           std::vector<DirtyExtent>& failed_blocks);
+  Future<> find_later_damage(std::vector<DirtyExtent>& failed_blocks);
   Future<Status> read_log_sources(std::vector<LogSource> sources);
   Future<Status> read_batch(std::span<const LogSource> batch);
   Future<Result<Extent>> read_backlog_extent(DirtyExtent extent);
@@ -62,8 +69,9 @@ class SpanReader {
 
   LeaseScope& scope_;
   VolumeContents& contents_;
-  LossPolicy loss_policy_;
-  DirtyExtent unreadable_extent_;
+  const ExpiredBlocks& expired_blocks_;
+  bool follows_damage_;
+  std::vector<DirtyExtent> unreadable_extents_;
   std::vector<DirtyExtent> extents_;  // In address order.
   std::size_t taken_count_ = 0;
   std::uint64_t block_count_ = 0;

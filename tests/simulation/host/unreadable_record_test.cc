@@ -21,15 +21,19 @@ class UnreadableRecordTest : public ScriptedFixture {
     options.storage_size_bytes = kLargeDriveBytes;
   }
 
-  // Corrupts the page with this index among those that have kMarkedValue.
-  static void corrupt_marked_page(const SimulatedNode& host, std::size_t index = 0) {
-    SimulatedDevice& device = *host.devices.front();
+  // Returns the page with this index among those that have kMarkedValue.
+  static std::uint64_t find_marked_page(const SimulatedNode& host, std::size_t index) {
+    const SimulatedDevice& device = *host.devices.front();
     std::vector<std::uint64_t> pages = device.get_written_blocks();
     std::erase_if(pages, [&](std::uint64_t page) {
       const Buffer bytes = device.get_contents(page * kBlockSize, kBlockSize);
       return std::ranges::count(bytes.get_bytes(), std::byte{kMarkedValue}) != kBlockSize;
     });
-    device.corrupt_bytes(pages.at(index) * kBlockSize + 50);
+    return pages.at(index);
+  }
+
+  static void corrupt_marked_page(const SimulatedNode& host, std::size_t index = 0) {
+    host.devices.front()->corrupt_bytes(find_marked_page(host, index) * kBlockSize + 50);
   }
 
   void write_corrupt_record() {
@@ -185,6 +189,59 @@ TEST_F(UnreadableRecordTest, LostBlockIsCriticalAcrossLeasesUntilItIsOverwritten
   ASSERT_OK(write_block(*mirror, kMarkedBlock, 3));
   ASSERT_OK(run_operation(destage_volume()));
   ASSERT_OK(wait_for_full_health());
+}
+
+TEST_F(UnreadableRecordTest, BlockThatFailsBrieflyIsNotLostTogetherWithAnother) {
+  options.destage_delay = 1s;
+  start_cluster();
+  ASSERT_OK(run_operation(get_guest(*owner).write_blocks({0, 2}, kMarkedValue)));
+  std::map<const SimulatedNode*, std::uint64_t> second_pages;
+  for (const SimulatedNode* host : {owner, mirror}) {
+    second_pages[host] = find_marked_page(*host, 1);
+    corrupt_marked_page(*host, 0);
+  }
+  // The first block's timeout ends while the second one is corrupt.
+  simulator->run_for(9s);
+  const Buffer bytes =
+      owner->devices.front()->get_contents(second_pages[owner] * kBlockSize, kBlockSize);
+  for (const auto& [host, page] : second_pages) {
+    host->devices.front()->corrupt_bytes(page * kBlockSize + 50);
+  }
+  simulator->run_for(7s);
+  for (const auto& [host, page] : second_pages) {
+    ASSERT_OK(run_operation(
+        host->devices.front()->write(page * kBlockSize, {bytes}, Durability::kSynced)));
+  }
+  ASSERT_OK(run_operation(destage_volume()));
+  EXPECT_EQ(get_read_error(*owner, 0), ErrorCode::kCorruption);
+  EXPECT_EQ(read_backend_block(1), kMarkedValue);
+}
+
+TEST_F(UnreadableRecordTest, CorruptBlocksOfManyRoundsTakeTwoTimeouts) {
+  options.cache_size_bytes = 512 * kMiB;
+  start_cluster();
+  constexpr std::uint64_t kRoundCount = 4;
+  for (std::uint64_t round = 0; round < kRoundCount; ++round) {
+    ASSERT_NO_FATAL_FAILURE(write_range({round * 1024, 1023}, 2));
+    ASSERT_OK(write_block(*owner, round * 1024 + 1023, kMarkedValue));
+    corrupt_marked_page(*owner);
+    corrupt_marked_page(*mirror);
+  }
+  const Duration start_time = simulator->get_elapsed_time();
+  ASSERT_OK(run_operation(destage_volume()));
+  EXPECT_LT(simulator->get_elapsed_time() - start_time, 25s);
+}
+
+TEST_F(UnreadableRecordTest, OverwriteEndsTheWaitForABlockWhoseOnlyIntactCopyHangs) {
+  options.destage_delay = 1s;
+  start_cluster();
+  ASSERT_OK(write_block(*owner, kMarkedBlock, kMarkedValue));
+  corrupt_marked_page(*owner);
+  mirror->devices.front()->make_block_hang(find_marked_page(*mirror, 0));
+  simulator->run_for(30s);
+  ASSERT_OK(write_block(*owner, kMarkedBlock, 1));
+  ASSERT_OK(run_operation(destage_volume()));
+  EXPECT_EQ(read_backend_block(kMarkedBlock), 1);
 }
 
 TEST_F(UnreadableRecordTest, DevicesThatFailAllReadsForLongLoseNothing) {

@@ -84,6 +84,10 @@ Future<Result<Buffer>> SimulatedDevice::read(std::uint64_t offset, std::uint64_t
   counters_.read_bytes += size_bytes;
   Promise<Result<Buffer>> promise;
   Future<Result<Buffer>> future = promise.get_future();
+  if (const auto block = hung_blocks_.lower_bound(offset / kBlockSize);
+      block != hung_blocks_.end() && *block * kBlockSize < offset + size_bytes) {
+    return future;
+  }
   schedule_completion(
       read_quota_, size_bytes,
       [this, process = process_, offset, size_bytes, promise = std::move(promise)]() mutable {

@@ -97,6 +97,8 @@ class SimulatedDevice final : public Device {
   void corrupt_bytes(std::uint64_t offset, std::uint64_t size_bytes = 1);
   // A latent sector error: reads that include the block fail until it is written.
   void make_block_unreadable(std::uint64_t block_index) { unreadable_blocks_.insert(block_index); }
+  // Later reads that include the block never complete.
+  void make_block_hang(std::uint64_t block_index) { hung_blocks_.insert(block_index); }
   std::size_t count_unreadable_blocks() const { return unreadable_blocks_.size(); }
 
   // Returns the durable contents.
@@ -154,6 +156,7 @@ class SimulatedDevice final : public Device {
   bool has_failed_ = false;
   Snapshot durable_blocks_;
   std::set<std::uint64_t> unreadable_blocks_;
+  std::set<std::uint64_t> hung_blocks_;
   absl::btree_map<std::uint64_t, std::vector<UnsyncedVersion>> unsynced_blocks_;  // Oldest first.
   std::map<std::uint64_t, PendingWrite> pending_writes_;                          // By write id.
   std::uint64_t last_write_number_ = 0;  // Counts completed writes.
