@@ -10,14 +10,20 @@
 namespace twinblk::stripe {
 namespace {
 
-// A change that depends on a lost one is skipped.
+// A change that depends on a lost one is skipped, except for a revert. Its target is then a lost
+// snapshot, which precedes `first_generation`, the lowest generation that `records` can have.
 void apply_possible_changes(std::span<const LoadedCommitRecord> records,
-                            proto::SnapshotCatalog& catalog) {
+                            Generation first_generation, proto::SnapshotCatalog& catalog) {
   for (const LoadedCommitRecord& loaded : records) {
     const CommitRecord& record = loaded.record;
+    const proto::RootChanges& changes = record.changes;
     if (proto::SnapshotCatalog next = catalog;
-        apply_catalog_changes(record.changes, record.sequence, record.generation, next).is_ok()) {
+        apply_catalog_changes(changes, record.sequence, record.generation, next).is_ok()) {
       catalog = std::move(next);
+    } else if (changes.has_revert()) {
+      proto::SnapshotCatalog::HiddenRange& range = *catalog.add_hidden_ranges();
+      range.set_target_generation(first_generation - 1);
+      range.set_next_generation(record.generation + 1);
     }
   }
 }
@@ -87,7 +93,7 @@ Future<Status> load_damaged_map(VolumeContext& context) {
   CO_RETURN_IF_ERROR(tree);
 
   const auto catalog = std::make_shared<proto::SnapshotCatalog>(checkpoint.catalog);
-  apply_possible_changes(chain.records, *catalog);
+  apply_possible_changes(chain.records, find_checkpoint_generation(root, chain.records), *catalog);
   const Generation inexact_generation =
       is_checkpoint_lost ? kBaseGeneration
                          : find_inexact_generation(root, checkpoint, chain, entries);

@@ -187,6 +187,17 @@ TEST_F(DamagedMapTest, RemainingStateFailsTheBlocksOfALostCheckpoint) {
   EXPECT_EQ(run_operation(reader->read({49, 1})).get_status().get_code(), ErrorCode::kCorruption);
 }
 
+TEST_F(DamagedMapTest, RemainingStateOmitsTheBlocksOfARevertToALostSnapshot) {
+  write_checkpoint_and_record();
+  revert_volume(1);
+  write_blocks({51, 1}, 12);
+  holder.reset();
+  storage.erase_stripe(decode_stripe_id(storage.root->checkpoint().id()));
+  const std::unique_ptr<SnapshotReader> reader = *open_reader(kRemainingStateId);
+  EXPECT_THAT(read_through(*reader, {51, 1}), Each(12));
+  EXPECT_EQ(run_operation(reader->read({50, 1})).get_status().get_code(), ErrorCode::kCorruption);
+}
+
 TEST_F(DamagedMapTest, LostExtentFailsItsReadsInEveryStateThatSeesIt) {
   write_blocks({0, 8}, 10);
   take_snapshot(1);
