@@ -20,3 +20,9 @@ refuses that.
 ## Cost
 
 The repository's parent directory must exist.
+
+## An empty mount point
+
+The fix missed the usual case: the mount point stays as an empty directory, as the repository's path or its parent. A first backup
+now refuses an empty directory on which nothing is mounted, unless it has `--create`. The same test covers both paths, and failed
+before. A mount point that has other files cannot be told from a local directory, so `--no-create` remains.

@@ -15,3 +15,4 @@ connection has 30 s. Status 307 and 308 are followed, and 501 and 507 are final.
 ## Test
 
 `HttpClientTest`. It uses the new option, so it cannot run on 4020294; the script fails there.
+`S3StoreTest.SlowResponseIsNotRequestedAgain` was seen to fail with the limit on the total time put back.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <map>
+#include <mutex>
 #include <optional>
 #include <random>
 
@@ -36,28 +37,55 @@ Result<std::vector<StoredBackup>> find_instances(const Repository& repository,
   return repository.read_backups(directory, *entries);
 }
 
-// Returns false if its manifest or an index is damaged, or if a pack is missing.
+// Reads the group's data objects with these ids, and returns those that are missing or damaged.
+Result<std::vector<std::string>> find_damaged_objects(const Repository& repository,
+                                                      const BackupEntry& entry,
+                                                      const std::vector<std::string>& ids) {
+  std::mutex mutex;
+  std::vector<std::string> damaged_ids;
+  const auto check_object = [&](const std::string& id) {
+    Status status = repository.read_contents(entry.make_data_key(id)).get_status();
+    if (!is_damage(status)) {
+      return status;
+    }
+    const std::lock_guard lock(mutex);
+    damaged_ids.push_back(id);
+    return Status();
+  };
+  TaskPool pool;
+  for (const std::string& id : ids) {
+    RETURN_IF_ERROR(pool.submit_task(std::bind_front(check_object, id)));
+  }
+  RETURN_IF_ERROR(pool.wait_for_tasks());
+  return damaged_ids;
+}
+
+// Returns false if one of its objects is missing or damaged.
 Result<bool> has_all_objects(const Repository& repository, const StoredBackup& backup) {
   if (!backup.manifest.is_ok()) {
     return false;
   }
-  const Result<GroupInventory> inventory = read_inventory(repository, backup.entry);
-  RETURN_IF_ERROR(inventory);
+  std::vector<std::string> pack_ids;
   for (const Manifest::Region& region : backup.manifest->regions()) {
     const auto index =
         repository.read_message<proto::BackupIndex>(backup.entry.make_data_key(region.object_id()));
-    if (const ErrorCode code = index.get_status().get_code();
-        code == ErrorCode::kNotFound || code == ErrorCode::kCorruption) {
+    if (is_damage(index.get_status())) {
       return false;
     }
     RETURN_IF_ERROR(index);
     for (const proto::BackupIndex::Pack& pack : index->packs()) {
-      if (!inventory->stored_ids.contains(pack.object_id())) {
-        return false;
-      }
+      pack_ids.push_back(pack.object_id());
     }
   }
-  return true;
+  const auto damaged_ids = find_damaged_objects(repository, backup.entry, pack_ids);
+  RETURN_IF_ERROR(damaged_ids);
+  return damaged_ids->empty();
+}
+
+// Another request for the manifest or the confirmation may take effect after this command. A
+// deletion that finds the marker therefore leaves a cancellation.
+Status write_retry_marker(const Repository& repository, const BackupEntry& entry) {
+  return repository.write_message(entry.make_key(kRetriedDirectory), proto::BackupDeletion());
 }
 
 // Its high bits count the instances, and the others are random.
@@ -83,7 +111,7 @@ class BackupWriter {
     RETURN_IF_ERROR(
         repository_.write_message(entry_.make_key(kIncompleteDirectory), report_.manifest));
     if (is_resumed) {
-      RETURN_IF_ERROR(write_retry_marker());
+      RETURN_IF_ERROR(write_retry_marker(repository_, entry_));
     }
     RETURN_IF_ERROR(update_roster(repository_, entry_.group, {entry_}));
     Result<GroupInventory> inventory = read_inventory(repository_, entry_);
@@ -133,12 +161,16 @@ class BackupWriter {
           snapshot.size_bytes() > report_.manifest.size_bytes()) {
         continue;
       }
-      const auto parent =
-          repository_.read_message<Manifest>(entry->second->make_key(kCompleteDirectory));
-      if (parent.get_status().get_code() == ErrorCode::kNotFound) {
+      const auto parent = repository_.read_manifest(*entry->second);
+      if (is_damage(parent.get_status())) {
         continue;
       }
-      RETURN_IF_ERROR(describe_parent_error(parent.get_status()));
+      RETURN_IF_ERROR(parent);
+      const Result<bool> has_indexes = has_intact_indexes(*parent);
+      RETURN_IF_ERROR(has_indexes);
+      if (!*has_indexes) {
+        continue;
+      }
       for (const Manifest::Region& region : parent->regions()) {
         regions_[region.index()].parent_index_id = region.object_id();
       }
@@ -149,11 +181,14 @@ class BackupWriter {
     return {};
   }
 
-  static Status describe_parent_error(const Status& status) {
-    return status.is_ok()
-               ? status
-               : make_error(status.get_code(),
-                            "{}; --full makes a backup that needs no earlier one", status);
+  Result<bool> has_intact_indexes(const Manifest& manifest) const {
+    std::vector<std::string> ids;
+    for (const Manifest::Region& region : manifest.regions()) {
+      ids.push_back(region.object_id());
+    }
+    const auto damaged_ids = find_damaged_objects(repository_, entry_, ids);
+    RETURN_IF_ERROR(damaged_ids);
+    return damaged_ids->empty();
   }
 
   Status load_changes() {
@@ -182,22 +217,55 @@ class BackupWriter {
     return description;
   }
 
+  // Reads the stored objects among `ids` that this command has not read yet, and makes the damaged
+  // ones unusable. Returns false if there was one.
+  Result<bool> verify_reused_objects(std::vector<std::string> ids) {
+    std::erase_if(ids, [this](const std::string& id) {
+      return !inventory_.is_usable(id) || !verified_ids_.insert(id).second;
+    });
+    const auto damaged_ids = find_damaged_objects(repository_, entry_, ids);
+    RETURN_IF_ERROR(damaged_ids);
+    for (const std::string& id : *damaged_ids) {
+      inventory_.stored_ids.erase(id);
+    }
+    return damaged_ids->empty();
+  }
+
+  // Each pack of the result has an id, and is either intact or not usable.
+  Result<proto::BackupIndex> make_index(std::uint64_t region_index, const Region& region,
+                                        const proto::BackupIndex& parent) {
+    while (true) {
+      proto::BackupIndex index = apply_changes(
+          parent, region.changes, std::bind_front(&GroupInventory::is_usable, &inventory_));
+      std::vector<std::string> ids;
+      for (proto::BackupIndex::Pack& pack : *index.mutable_packs()) {
+        if (pack.object_id().empty()) {
+          pack.set_object_id(choose_id(fmt::format("pack {} {} {}", entry_.snapshot_id,
+                                                   region_index, pack.SerializeAsString())));
+        }
+        ids.push_back(pack.object_id());
+      }
+      const Result<bool> is_intact = verify_reused_objects(std::move(ids));
+      RETURN_IF_ERROR(is_intact);
+      if (*is_intact) {
+        return index;
+      }
+    }
+  }
+
   Status write_region(std::uint64_t region_index, const Region& region) {
     Result<proto::BackupIndex> parent = proto::BackupIndex();
     if (!region.parent_index_id.empty()) {
       parent = repository_.read_message<proto::BackupIndex>(
           entry_.make_data_key(region.parent_index_id));
-      RETURN_IF_ERROR(describe_parent_error(parent.get_status()));
+      RETURN_IF_ERROR(parent);
     }
-    proto::BackupIndex index = apply_changes(
-        *parent, region.changes, std::bind_front(&GroupInventory::is_usable, &inventory_));
+    Result<proto::BackupIndex> new_index = make_index(region_index, region, *parent);
+    RETURN_IF_ERROR(new_index);
+    proto::BackupIndex& index = *new_index;
     std::vector<proto::BackupIndex::Pack> missing_packs;
     std::uint64_t missing_bytes = 0;
-    for (proto::BackupIndex::Pack& pack : *index.mutable_packs()) {
-      if (pack.object_id().empty()) {
-        pack.set_object_id(choose_id(fmt::format("pack {} {} {}", entry_.snapshot_id, region_index,
-                                                 pack.SerializeAsString())));
-      }
+    for (const proto::BackupIndex::Pack& pack : index.packs()) {
       if (!inventory_.is_usable(pack.object_id())) {
         missing_packs.push_back(pack);
         missing_bytes += pack.size_bytes();
@@ -221,6 +289,9 @@ class BackupWriter {
     Manifest::Region& reference = *report_.manifest.add_regions();
     reference.set_index(region_index);
     reference.set_object_id(id);
+    if (id != region.parent_index_id) {
+      RETURN_IF_ERROR(verify_reused_objects({id}));
+    }
     if (inventory_.is_usable(id)) {
       return {};
     }
@@ -244,12 +315,6 @@ class BackupWriter {
     stored_bytes_ += object.size();
     report_progress_(read_bytes_ += pack.size_bytes(), total_bytes_);
     return {};
-  }
-
-  // Another request for the manifest may take effect after this command. A deletion that finds the
-  // marker therefore leaves a cancellation.
-  Status write_retry_marker() const {
-    return repository_.write_message(entry_.make_key(kRetriedDirectory), proto::BackupDeletion());
   }
 
   // Only a deletion of this incomplete backup lets its objects disappear.
@@ -283,7 +348,7 @@ class BackupWriter {
       RETURN_IF_ERROR(write);
     }
     if (repository_.store.count_unanswered_writes() != unanswered_count) {
-      RETURN_IF_ERROR(write_retry_marker());
+      RETURN_IF_ERROR(write_retry_marker(repository_, entry_));
     }
     const Status status = check_concurrent_commands();
     if (write.is_ok() && (status.get_code() == ErrorCode::kConflict ||
@@ -304,6 +369,7 @@ class BackupWriter {
   std::optional<Manifest> base_;
   std::map<std::uint64_t, Region> regions_;  // By index.
   std::vector<std::string> used_ids_;
+  std::set<std::string> verified_ids_;
   std::atomic<std::uint64_t> total_bytes_ = 0;
   std::atomic<std::uint64_t> read_bytes_ = 0;
   std::atomic<std::uint64_t> stored_bytes_ = 0;
@@ -389,8 +455,22 @@ Status remove_replaced_backups(const Repository& repository, const Manifest& man
       .get_status();
 }
 
+// From here on, a missing manifest is damage.
+Status confirm_backup(const Repository& repository, const BackupEntry& entry) {
+  const std::string key = entry.make_key(kConfirmedDirectory);
+  const std::uint64_t unanswered_count = repository.store.count_unanswered_writes();
+  RETURN_IF_ERROR(repository.write_message(key, proto::BackupDeletion()));
+  if (repository.store.count_unanswered_writes() != unanswered_count) {
+    RETURN_IF_ERROR(write_retry_marker(repository, entry));
+  }
+  // A concurrent deletion may have ended.
+  const Result<bool> has_manifest = repository.has_object(entry.make_key(kCompleteDirectory));
+  RETURN_IF_ERROR(has_manifest);
+  return *has_manifest ? Status() : repository.store.delete_object(key);
+}
+
 // Whoever left the incomplete entry may have a request for the manifest in flight.
-Status remove_incomplete_entry(const Repository& repository, const CreationReport& report) {
+Status finish_creation(const Repository& repository, const CreationReport& report) {
   const BackupEntry entry = repository.make_entry(report.manifest);
   const std::string key = entry.make_key(kIncompleteDirectory);
   if (report.was_present) {
@@ -398,9 +478,9 @@ Status remove_incomplete_entry(const Repository& repository, const CreationRepor
     if (!exists.is_ok() || !*exists) {
       return exists.get_status();
     }
-    RETURN_IF_ERROR(
-        repository.write_message(entry.make_key(kRetriedDirectory), proto::BackupDeletion()));
+    RETURN_IF_ERROR(write_retry_marker(repository, entry));
   }
+  RETURN_IF_ERROR(confirm_backup(repository, entry));
   return repository.store.delete_object(key);
 }
 
@@ -418,7 +498,7 @@ Result<CreationReport> create_backup(const Repository& repository, SnapshotSourc
     }
   }
   RETURN_IF_ERROR(report);
-  RETURN_IF_ERROR(remove_incomplete_entry(repository, *report));
+  RETURN_IF_ERROR(finish_creation(repository, *report));
   // The writer of a manifest that was present may still withdraw it.
   report->collection_error =
       report->was_present

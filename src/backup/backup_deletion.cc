@@ -174,7 +174,9 @@ Result<bool> remove_entry(const Repository& repository, const BackupEntry& entry
       break;
     }
   }
-  for (const char* directory : {kIncompleteDirectory, kCompleteDirectory, kRetriedDirectory}) {
+  // A concurrent creation may confirm the backup until its manifest is gone.
+  for (const char* directory : {kIncompleteDirectory, kConfirmedDirectory, kCompleteDirectory,
+                                kConfirmedDirectory, kRetriedDirectory}) {
     RETURN_IF_ERROR(repository.store.delete_object(entry.make_key(directory)));
   }
   RETURN_IF_ERROR(ignore_no_space(write_marker(repository, entry, kDeletedDirectory)));
@@ -189,7 +191,10 @@ Result<std::map<BackupEntry, std::string>> find_entry_states(const Repository& r
   for (const std::string_view directory : {kIncompleteDirectory, kCompleteDirectory}) {
     if (name.starts_with(directory)) {
       const auto entry = BackupEntry::parse_name(name.substr(directory.size()));
-      const Result<bool> exists = entry ? repository.has_object(name) : Result<bool>(false);
+      Result<bool> exists = entry ? repository.has_object(name) : Result<bool>(false);
+      if (entry && directory == kCompleteDirectory && exists.is_ok() && !*exists) {
+        exists = repository.has_lost_manifest(*entry);
+      }
       RETURN_IF_ERROR(exists);
       if (*exists) {
         states[*entry] = "damaged";

@@ -43,10 +43,6 @@ Result<std::string> read_pack(const Repository& repository, const BackupEntry& e
   return data;
 }
 
-bool is_damage(const Status& status) {
-  return status.get_code() == ErrorCode::kCorruption || status.get_code() == ErrorCode::kNotFound;
-}
-
 // Reads a pack that several backups of one group share only once.
 class Verifier {
  public:
@@ -127,6 +123,27 @@ Result<std::vector<BackupEntry>> list_all_complete_entries(const Repository& rep
   return entries;
 }
 
+// No restore needs these objects, but they are the evidence against incomplete listings.
+Status verify_bookkeeping(const Repository& repository, VerificationReport& report) {
+  for (const std::string directory : {kRosterDirectory, kConfirmedDirectory}) {
+    const auto names = repository.store.list_objects(directory);
+    RETURN_IF_ERROR(names);
+    for (const std::string& name : *names) {
+      // The temporary files of a directory store have longer names.
+      if (name.size() != kIdLength && !BackupEntry::parse_name(name)) {
+        continue;
+      }
+      const Status status = repository.read_contents(directory + name).get_status();
+      if (status.get_code() == ErrorCode::kCorruption) {
+        report.problems.push_back(fmt::format("{}; no backup needs it, so remove it", status));
+      } else if (status.get_code() != ErrorCode::kNotFound) {
+        RETURN_IF_ERROR(status);
+      }
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Status read_backup(const Repository& repository, const Manifest& manifest,
@@ -169,7 +186,7 @@ Result<std::vector<BackupListing>> list_backups(const Repository& repository,
   const auto add_listing = [&](const BackupEntry& entry, const char* directory,
                                const char* state) -> Status {
     const std::string key = entry.make_key(directory);
-    const Result<Manifest> manifest = repository.read_message<Manifest>(key);
+    const Result<Manifest> manifest = repository.read_manifest(entry, directory);
     BackupListing listing{"damaged"};
     listing.manifest.set_name(key);
     if (manifest.is_ok()) {
@@ -218,7 +235,9 @@ Result<VerificationReport> verify_backups(const Repository& repository, const st
   for (const BackupEntry& entry : *entries) {
     RETURN_IF_ERROR(verifier.verify_backup(entry, report));
   }
-  if (!name.empty() && report.backup_count == 0) {
+  if (name.empty()) {
+    RETURN_IF_ERROR(verify_bookkeeping(repository, report));
+  } else if (report.backup_count == 0) {
     // `backup create --full` may have replaced it.
     const auto later_entries = repository.list_complete_entries(name);
     RETURN_IF_ERROR(later_entries);

@@ -37,7 +37,7 @@ Result<std::vector<BackupListing>> list_backups(const Repository& repository,
 struct VerificationReport {
   std::uint64_t backup_count = 0;
   std::uint64_t verified_bytes = 0;
-  std::vector<std::string> problems;  // Each names a backup and an object.
+  std::vector<std::string> problems;  // Each names an object, and the backup that needs it.
 };
 
 // Reads every object of the backup `name`, or of all complete backups if it is empty.

@@ -104,8 +104,15 @@ BackupEntry Repository::make_entry(const proto::BackupManifest& manifest) const 
 
 Result<std::vector<BackupEntry>> Repository::list_entries(const char* directory,
                                                           std::string_view name) const {
-  const auto object_names = list_directory(*this, directory);
+  auto object_names = list_directory(*this, directory);
   RETURN_IF_ERROR(object_names);
+  if (std::string_view(directory) == kCompleteDirectory) {
+    const auto confirmed_names = store.list_objects(kConfirmedDirectory);
+    RETURN_IF_ERROR(confirmed_names);
+    std::set<std::string> names(object_names->begin(), object_names->end());
+    names.insert(confirmed_names->begin(), confirmed_names->end());
+    object_names->assign(names.begin(), names.end());
+  }
   const std::string prefix = name.empty() ? "" : key.compute_id(fmt::format("name {}", name));
   std::vector<BackupEntry> entries;
   for (const std::string& object_name : *object_names) {
@@ -138,7 +145,7 @@ Result<std::vector<StoredBackup>> Repository::read_backups(
     const char* directory, const std::vector<BackupEntry>& entries) const {
   std::vector<StoredBackup> backups;
   for (const BackupEntry& entry : entries) {
-    auto manifest = read_message<proto::BackupManifest>(entry.make_key(directory));
+    auto manifest = read_manifest(entry, directory);
     if (manifest.is_ok() || manifest.get_status().get_code() == ErrorCode::kCorruption) {
       backups.push_back({entry, std::move(manifest)});
     } else if (manifest.get_status().get_code() != ErrorCode::kNotFound) {
@@ -189,14 +196,43 @@ Result<bool> Repository::is_cancelled(const BackupEntry& entry) const {
   return true;
 }
 
+// The confirmation is written after the manifest and removed before it. So it is read on both sides
+// of the manifest, which excludes a concurrent creation and a concurrent deletion.
+Result<bool> Repository::has_lost_manifest(const BackupEntry& entry) const {
+  for (const char* directory : {kConfirmedDirectory, kCompleteDirectory, kConfirmedDirectory}) {
+    const Result<bool> exists = has_object(entry.make_key(directory));
+    RETURN_IF_ERROR(exists);
+    if (*exists != (std::string_view(directory) == kConfirmedDirectory)) {
+      return false;
+    }
+  }
+  const Result<bool> is_deleted = is_cancelled(entry);
+  RETURN_IF_ERROR(is_deleted);
+  return !*is_deleted;
+}
+
 Result<bool> Repository::is_complete(const BackupEntry& entry) const {
-  Result<bool> has_manifest = has_object(entry.make_key(kCompleteDirectory));
-  if (!has_manifest.is_ok() || !*has_manifest) {
-    return has_manifest;
+  const Result<bool> has_manifest = has_object(entry.make_key(kCompleteDirectory));
+  RETURN_IF_ERROR(has_manifest);
+  if (!*has_manifest) {
+    return has_lost_manifest(entry);
   }
   const Result<bool> is_hidden = is_cancelled(entry);
   RETURN_IF_ERROR(is_hidden);
   return !*is_hidden;
+}
+
+Result<proto::BackupManifest> Repository::read_manifest(const BackupEntry& entry,
+                                                        const char* directory) const {
+  auto manifest = read_message<proto::BackupManifest>(entry.make_key(directory));
+  if (manifest.get_status().get_code() != ErrorCode::kNotFound ||
+      std::string_view(directory) != kCompleteDirectory) {
+    return manifest;
+  }
+  const Result<bool> is_lost = has_lost_manifest(entry);
+  RETURN_IF_ERROR(is_lost);
+  return *is_lost ? make_damage_error(entry.make_key(directory), "is missing")
+                  : manifest.get_status();
 }
 
 Result<std::string> Repository::read_contents(const std::string& object_key) const {

@@ -14,11 +14,17 @@
 namespace twinblk::backup {
 
 inline constexpr const char* kCompleteDirectory = "backups/";
+inline constexpr const char* kConfirmedDirectory = "confirmed/";
 inline constexpr const char* kIncompleteDirectory = "incomplete/";
 inline constexpr const char* kCancelledDirectory = "cancelled/";
 inline constexpr const char* kDeletedDirectory = "deleted/";
 inline constexpr const char* kRetriedDirectory = "retried/";
 inline constexpr const char* kRosterDirectory = "rosters/";
+
+// True for the error of an object that is missing or cannot be authenticated.
+inline bool is_damage(const Status& status) {
+  return status.get_code() == ErrorCode::kCorruption || status.get_code() == ErrorCode::kNotFound;
+}
 
 // A backup's name in those directories. Only backups with equal `group` share objects.
 struct BackupEntry {
@@ -65,7 +71,8 @@ class Repository {
 
   // It uses the name, the volume_id, the snapshot's id and time, and the instance.
   BackupEntry make_entry(const proto::BackupManifest& manifest) const;
-  // A non-empty `name` selects the entries of that VOLUME@SNAPSHOT.
+  // A non-empty `name` selects the entries of that VOLUME@SNAPSHOT. Those of kCompleteDirectory
+  // include the ones that have lost their manifest.
   Result<std::vector<BackupEntry>> list_entries(const char* directory,
                                                 std::string_view name = "") const;
   // Omits the manifests that a creation wrote after its deletion.
@@ -80,7 +87,14 @@ class Repository {
   // These read the objects, and use no listing.
   Result<bool> has_object(const std::string& object_key) const;
   Result<bool> is_cancelled(const BackupEntry& entry) const;
+  // True if the manifest is missing, although its creation has ended and no deletion has begun.
+  Result<bool> has_lost_manifest(const BackupEntry& entry) const;
+  // True also if its manifest is damaged or lost.
   Result<bool> is_complete(const BackupEntry& entry) const;
+  // Fails with kCorruption if the manifest is damaged or lost, and with kNotFound if the backup
+  // does not exist.
+  Result<proto::BackupManifest> read_manifest(const BackupEntry& entry,
+                                              const char* directory = kCompleteDirectory) const;
 
   // Fails with kNotFound or kCorruption, and names the object.
   Result<std::string> read_contents(const std::string& object_key) const;

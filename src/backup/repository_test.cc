@@ -35,6 +35,7 @@ TEST_F(RepositoryTest, CommandThatFailsAtAnyRequestCompletesWhenRepeated) {
     ASSERT_TRUE(create_numbered_backup(1).is_ok());
     was_interrupted |=
         run_interrupted(index, [&] { std::ignore = delete_numbered_backup(0); }, fail_request);
+    EXPECT_THAT(verify_backups(repository_, "", ignore_progress)->problems, testing::IsEmpty());
     ASSERT_TRUE(delete_numbered_backup(0).is_ok());
     EXPECT_THAT(check_complete_backups(), testing::ElementsAre("vm@1"));
   }
@@ -53,6 +54,7 @@ TEST_F(RepositoryTest, DeletionWhileCreationIsPausedAtAnyRequestDamagesNoBackup)
             RETURN_IF_ERROR(delete_numbered_backup(0));
             return deletes_incomplete_backup ? delete_numbered_backup(1) : Status();
           });
+      EXPECT_THAT(verify_backups(repository_, "", ignore_progress)->problems, testing::IsEmpty());
       const bool is_complete = check_complete_backups().contains("vm@1");
       EXPECT_TRUE(deletes_incomplete_backup || (status.is_ok() && is_complete)) << index;
       failure_count += status.is_ok() ? 0 : 1;
@@ -100,8 +102,6 @@ TEST_F(RepositoryTest, CreationWhileDeletionIsPausedAtAnyRequestKeepsItsObjects)
 TEST_F(RepositoryTest, VerificationNamesEachChangedTruncatedOrExchangedObject) {
   reset_repository();
   auto originals = store_.objects;
-  // No backup needs its group's roster.
-  std::erase_if(originals, [](const auto& object) { return object.first.starts_with("rosters/"); });
   std::string other_object = originals.rbegin()->second;
   for (const auto& [key, original] : originals) {
     std::string changed = original;
@@ -110,12 +110,83 @@ TEST_F(RepositoryTest, VerificationNamesEachChangedTruncatedOrExchangedObject) {
       store_.objects[key] = damaged;
       EXPECT_THAT(verify_backups(repository_, "", ignore_progress)->problems,
                   testing::ElementsAre(HasSubstr(key)));
-      EXPECT_THAT(read_block_values(repository_, "vm@0").get_status().get_message(),
-                  HasSubstr(key));
+      const Status restore = read_block_values(repository_, "vm@0").get_status();
+      if (key.starts_with(kRosterDirectory) || key.starts_with(kConfirmedDirectory)) {
+        EXPECT_TRUE(restore.is_ok()) << key;
+      } else {
+        EXPECT_THAT(restore.get_message(), HasSubstr(key));
+      }
     }
     store_.objects[key] = other_object = original;
   }
   EXPECT_THAT(verify_backups(repository_, "", ignore_progress)->problems, testing::IsEmpty());
+}
+
+TEST_F(RepositoryTest, RemovedManifestIsDamageUntilItReturns) {
+  reset_repository();
+  ASSERT_TRUE(create_numbered_backup(1).is_ok());
+  const std::string key = repository_.find_backup("vm@0")->make_key(kCompleteDirectory);
+  auto manifest = store_.objects.extract(key);
+  EXPECT_THAT(*list_backups(repository_, ""),
+              testing::Contains(testing::Field(&BackupListing::state, "damaged")));
+  for (const char* name : {"", "vm@0"}) {
+    const auto report = verify_backups(repository_, name, ignore_progress);
+    ASSERT_TRUE(report.is_ok());
+    EXPECT_THAT(report->problems, testing::ElementsAre(HasSubstr(key)));
+  }
+  EXPECT_THAT(read_block_values(repository_, "vm@0").get_status().get_message(), HasSubstr(key));
+  EXPECT_THAT(delete_numbered_backup(1).get_message(), HasSubstr(key));
+  store_.objects.insert(std::move(manifest));
+  EXPECT_THAT(check_complete_backups(), testing::ElementsAre("vm@0"));
+}
+
+TEST_F(RepositoryTest, BackupWithoutItsManifestIsReplacedOrDeleted) {
+  const auto remove_manifest = [&] {
+    std::string key = repository_.find_backup("vm@0")->make_key(kCompleteDirectory);
+    store_.objects.erase(key);
+    return key;
+  };
+  reset_repository();
+  remove_manifest();
+  ASSERT_TRUE(create_numbered_backup(0).is_ok());
+  EXPECT_EQ(list_backups(repository_, "")->size(), 1);
+  EXPECT_THAT(check_complete_backups(), testing::ElementsAre("vm@0"));
+  for (const bool uses_key : {false, true}) {
+    reset_repository();
+    const std::string key = remove_manifest();
+    EXPECT_TRUE(delete_backup(repository_, uses_key ? key : "vm@0")->was_present);
+    EXPECT_THAT(store_.objects, testing::IsEmpty());
+  }
+}
+
+TEST_F(RepositoryTest, CreationReusesNoDamagedObject) {
+  reset_repository();
+  history_[1] = history_[0];
+  const auto originals = store_.objects;
+  for (const auto& [key, contents] : originals) {
+    for (const std::size_t index : {0U, 1U}) {
+      store_.objects = originals;
+      ++store_.objects[key].back();
+      ASSERT_TRUE(create_numbered_backup(index).is_ok()) << key;
+      const std::string name = fmt::format("vm@{}", index);
+      EXPECT_THAT(verify_backups(repository_, name, ignore_progress)->problems, testing::IsEmpty());
+    }
+  }
+}
+
+TEST_F(RepositoryTest, ResumedCreationReusesNoDamagedObject) {
+  bool was_interrupted = true;
+  for (int index = 0; was_interrupted; ++index) {
+    reset_repository();
+    was_interrupted = run_interrupted(
+        index, [&] { std::ignore = create_numbered_backup(1); },
+        [] { return Status(ErrorCode::kIoError, "injected"); });
+    for (auto& [key, contents] : store_.objects) {
+      contents += key.starts_with("data/") ? "x" : "";
+    }
+    ASSERT_TRUE(create_numbered_backup(1).is_ok()) << index;
+    ASSERT_THAT(verify_backups(repository_, "vm@1", ignore_progress)->problems, testing::IsEmpty());
+  }
 }
 
 TEST_F(RepositoryTest, FullBackupReusesNoDamagedObject) {

@@ -122,6 +122,7 @@ TEST_F(UnreliableStoreTest, LateRequestOfACreationRevivesNoDeletedBackup) {
     ASSERT_TRUE(delete_numbered_backup(1).is_ok());
     std::ignore = server_.late_request();
     EXPECT_THAT(check_complete_backups(), ElementsAre("vm@0")) << index;
+    EXPECT_THAT(verify_backups(repository_, "", ignore_progress)->problems, IsEmpty()) << index;
     ASSERT_TRUE(create_numbered_backup(1).is_ok());
     EXPECT_THAT(check_complete_backups(), ElementsAre("vm@0", "vm@1")) << index;
   }
@@ -132,7 +133,8 @@ TEST_F(UnreliableStoreTest, BackupThatEveryListingOmitsKeepsItsDataAndIsVerified
   const std::string first_key = list_keys(kCompleteDirectory).at(0);
   ASSERT_TRUE(create_numbered_backup(1).is_ok());
   server_.is_omitted = [&](const std::string& key) {
-    return key.starts_with(kCompleteDirectory) && key != first_key;
+    return key.starts_with(kConfirmedDirectory) ||
+           (key.starts_with(kCompleteDirectory) && key != first_key);
   };
   EXPECT_EQ(verify_backups(server_repository_, "", ignore_progress)->backup_count, 2);
   ASSERT_TRUE(delete_backup(server_repository_, "vm@0").is_ok());
@@ -141,7 +143,11 @@ TEST_F(UnreliableStoreTest, BackupThatEveryListingOmitsKeepsItsDataAndIsVerified
 
 TEST_F(UnreliableStoreTest, DeletionWithoutARosterFailsAfterAnEmptyListing) {
   ASSERT_TRUE(create_numbered_backup(1).is_ok());
-  store_.objects.erase(list_keys(kRosterDirectory).at(0));
+  // An earlier release writes neither.
+  std::erase_if(store_.objects, [](const auto& object) {
+    return object.first.starts_with(kRosterDirectory) ||
+           object.first.starts_with(kConfirmedDirectory);
+  });
   int listed_count = 0;
   server_.is_omitted = [&](const std::string& key) {
     return key.starts_with(kCompleteDirectory) && ++listed_count > 2;

@@ -28,6 +28,7 @@ const std::map<std::string, std::string>& get_seed_objects() {
     CHECK(repository.write_message(entry.make_key(kIncompleteDirectory), description).is_ok());
     CHECK(create_backup(repository, snapshot, /*is_full=*/false, ignore_progress).is_ok());
     store.objects.erase(entry.make_key(kRetriedDirectory));
+    store.objects.erase(entry.make_key(kConfirmedDirectory));
     store.objects.erase(kRosterDirectory + entry.group);
     return store.objects;
   }();

@@ -17,6 +17,7 @@ struct BackupArguments {
   std::string id;
   bool is_creation = false;
   bool needs_existing_repository = false;
+  bool accepts_empty_directory = false;
   bool is_full = false;
   StagingOptions target;  // A creation uses only the host.
 };
@@ -101,7 +102,7 @@ Status run_verification(const Invocation& invocation, const Repository& reposito
   RETURN_IF_ERROR(report);
   if (!report->problems.empty()) {
     return make_error(ErrorCode::kCorruption,
-                      "{}\nRecover these objects, or repeat `backup create` with --full for each "
+                      "{}\nRecover these objects, or repeat `backup create` for each "
                       "of these backups whose snapshot exists, and delete the others",
                       fmt::join(report->problems, "\n"));
   }
@@ -172,9 +173,12 @@ Status run_with_repository(BackupAction action, const std::shared_ptr<BackupArgu
   const auto store = backup::open_object_store(
       arguments->repository_url, std::chrono::steady_clock::now() + invocation.timeout);
   RETURN_IF_ERROR(store);
-  const auto repository = Repository::open_repository(
-      **store, *password, arguments->is_creation && !arguments->needs_existing_repository,
-      arguments->is_creation);
+  const bool may_create = arguments->is_creation && !arguments->needs_existing_repository;
+  if (may_create && !arguments->accepts_empty_directory) {
+    RETURN_IF_ERROR((*store)->check_presence());
+  }
+  const auto repository =
+      Repository::open_repository(**store, *password, may_create, arguments->is_creation);
   RETURN_IF_ERROR(repository);
   return action(invocation, *repository, *arguments);
 }
@@ -225,6 +229,8 @@ void add_backup_commands(Command root) {
   create.arguments.is_creation = true;
   create.command.add_flag("--no-create", "Fail if no repository exists, as on an unmounted share",
                           create.arguments.needs_existing_repository);
+  create.command.add_flag("--create", "Begin a repository also in an empty directory",
+                          create.arguments.accepts_empty_directory);
   create.command.add_flag("--full", "Store all data again, and share none with earlier backups",
                           create.arguments.is_full);
   add_host_option(create.command, create.arguments.target.host);

@@ -85,7 +85,16 @@ class Qcow2Image final : public DiskImage {
     const nlohmann::json options{{"driver", "qcow2"},
                                  {"backing", nullptr},
                                  {"file", {{"driver", protocol}, {"filename", file_path}}}};
-    std::vector<std::string> arguments{"qemu-nbd", "--format=qcow2",
+    // qemu-nbd exits only after a client has negotiated, so the kernel must end it with this
+    // process. The shell covers an end that precedes the request for that signal.
+    std::vector<std::string> arguments{"setpriv",
+                                       "--pdeathsig=KILL",
+                                       "sh",
+                                       "-c",
+                                       R"([ "$PPID" = "$0" ] && exec "$@")",
+                                       std::to_string(getpid()),
+                                       "qemu-nbd",
+                                       "--format=qcow2",
                                        is_writable ? "--cache=writeback" : "--read-only",
                                        "json:" + options.dump()};
     RETURN_IF_ERROR(
@@ -217,6 +226,15 @@ Status format_qcow2_file(const std::string& path, std::uint64_t size_bytes) {
   return {};
 }
 
+// Leaves room for a suffix below NAME_MAX. Different names stay different.
+std::string shorten_file_name(std::filesystem::path path) {
+  constexpr std::size_t kMaxNameBytes = 200;
+  if (const std::string name = path.filename(); name.size() > kMaxNameBytes) {
+    path.replace_filename(backup::RepositoryKey("export").compute_id(name));
+  }
+  return path;
+}
+
 void remove_files_with_prefix(const std::filesystem::path& prefix) {
   // A directory that cannot be listed may still accept the new file.
   std::error_code error;
@@ -273,7 +291,7 @@ Status create_output_file(const std::string& path,
                       "{} already exists; remove it or choose another file", path);
   }
   // The directory is the user's, so no fixed name is free.
-  const std::string temporary_prefix = path + ".twinblk-incomplete-";
+  const std::string temporary_prefix = shorten_file_name(path) + ".twinblk-incomplete-";
   remove_files_with_prefix(temporary_prefix);
   std::string temporary_path = temporary_prefix + "XXXXXX";
   const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));

@@ -50,6 +50,22 @@ class DirectoryStore final : public ObjectStore {
     return run_in_root([&] { return list_files(directory); });
   }
 
+  Status check_presence() const override {
+    std::error_code error;
+    const fs::path directory = fs::exists(root_, error) ? root_ : root_.parent_path();
+    struct statx attributes{};
+    if (!fs::is_empty(directory, error) ||
+        (statx(AT_FDCWD, directory.c_str(), 0, 0, &attributes) == 0 &&
+         (attributes.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0)) {
+      return {};
+    }
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "{} is empty and may be the mount point of an absent share; mount it, or pass "
+        "--create to begin a repository there",
+        directory.native());
+  }
+
  private:
   template <typename Function>
   std::invoke_result_t<Function> run_in_root(Function operation) {

@@ -34,12 +34,21 @@ class ObjectStore {
   // How many writes were sent without a definite answer. Each may take effect at any later time,
   // even if its call was retried and has succeeded. So may a deletion.
   virtual std::uint64_t count_unanswered_writes() const { return 0; }
+  // Fails if the location looks like the mount point of an absent share, or a path in one.
+  virtual Status check_presence() const { return {}; }
 };
 
 // `url` is file:///PATH or s3://BUCKET[/PREFIX]. Calls after `deadline` fail with kTimeout.
 Result<std::unique_ptr<ObjectStore>> open_object_store(std::string_view url, TimePoint deadline);
 
+struct S3Options {
+  // It doubles at each expiry, because buffers on the path hide the progress of a slow upload.
+  Duration stall_timeout = std::chrono::seconds(60);
+  Duration max_retry_delay = std::chrono::seconds(15);
+};
+
 // `location` is BUCKET[/PREFIX]. The AWS_ environment variables give the server and credentials.
-Result<std::unique_ptr<ObjectStore>> open_s3_store(std::string_view location, TimePoint deadline);
+Result<std::unique_ptr<ObjectStore>> open_s3_store(std::string_view location, TimePoint deadline,
+                                                   const S3Options& options = {});
 
 }  // namespace twinblk::backup

@@ -1,29 +1,39 @@
-#include <openssl/sha.h>
+#include <absl/strings/escaping.h>
+#include <openssl/evp.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <array>
 #include <atomic>
-#include <cstdlib>
+#include <mutex>
 #include <pugixml.hpp>
 #include <thread>
 
 #include "backup/store/object_store.h"
+#include "backup/store/s3_credentials.h"
 #include "base/backoff.h"
 #include "io/http/http_client.h"
 
 namespace twinblk::backup {
 namespace {
 
-constexpr int kMaxAttemptCount = 10;
-// It doubles at each expiry, because buffers on the path hide the progress of a slow upload.
-constexpr Duration kInitialStallTimeout = std::chrono::seconds(60);
+// After this many attempts, a request to a server that has never answered fails, since the address
+// is probably wrong. Any other is reported, and repeated until the deadline.
+constexpr int kSilentAttemptCount = 10;
+constexpr int kMaxRedirectCount = 10;
 
-std::string get_variable(const char* name, const std::string& default_value = "") {
-  const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
-  return value != nullptr && *value != '\0' ? value : default_value;
+// Empty if OpenSSL does not provide the algorithm.
+std::string compute_digest(const EVP_MD* algorithm, std::string_view data) {
+  std::string digest(EVP_MAX_MD_SIZE, '\0');
+  unsigned size_bytes = 0;
+  const int result =
+      EVP_Digest(data.data(), data.size(), reinterpret_cast<unsigned char*>(digest.data()),
+                 &size_bytes, algorithm, nullptr);
+  digest.resize(result == 1 ? size_bytes : 0);
+  return digest;
 }
 
-Status convert_response(const HttpRequest& request, const HttpResponse& response) {
+Status convert_response(const HttpRequest& request, const HttpResponse& response,
+                        bool may_renew_token) {
   const int status_code = response.status_code;
   if (status_code / 100 == 2) {
     return {};
@@ -40,7 +50,8 @@ Status convert_response(const HttpRequest& request, const HttpResponse& response
   } else if (status_code == 507 || name.ends_with("QuotaExceeded")) {
     code = ErrorCode::kNoSpace;
   } else if ((status_code >= 500 && status_code != 501) || status_code == 408 ||
-             status_code == 409 || status_code == 429 || name == "RequestTimeout") {
+             status_code == 409 || status_code == 429 || name == "RequestTimeout" ||
+             (may_renew_token && name == "ExpiredToken")) {
     code = ErrorCode::kUnavailable;
   }
   return make_error(code, "{} {}: HTTP status {} {}: {:.200}", request.method, request.url,
@@ -49,9 +60,14 @@ Status convert_response(const HttpRequest& request, const HttpResponse& response
 
 class S3Store final : public ObjectStore {
  public:
-  // `base_request` has the bucket's URL and the credentials.
-  S3Store(HttpRequest base_request, std::string prefix, TimePoint deadline)
-      : base_request_(std::move(base_request)), prefix_(std::move(prefix)), deadline_(deadline) {}
+  // `base_request` has the bucket's URL.
+  S3Store(HttpRequest base_request, S3Credentials credentials, std::string prefix,
+          TimePoint deadline, const S3Options& options)
+      : base_request_(std::move(base_request)),
+        prefix_(std::move(prefix)),
+        deadline_(deadline),
+        options_(options),
+        credentials_(std::move(credentials)) {}
 
   Result<std::string> read_object(const std::string& key) override {
     return send_request(make_request("GET", key));
@@ -62,6 +78,10 @@ class S3Store final : public ObjectStore {
     HttpRequest request = make_request("PUT", key);
     request.body = contents;
     request.headers.emplace_back("Content-Type: application/octet-stream");
+    // A bucket with Object Lock requires it.
+    if (const std::string digest = compute_digest(EVP_md5(), contents); !digest.empty()) {
+      request.headers.push_back("Content-MD5: " + absl::Base64Escape(digest));
+    }
     if (existing_object == ExistingFile::kKeep) {
       request.headers.emplace_back("If-None-Match: *");
     }
@@ -118,49 +138,81 @@ class S3Store final : public ObjectStore {
     return request;
   }
 
-  Result<std::string> send_request(HttpRequest request) {
+  // The previous ones stay while another program rewrites the file.
+  S3Credentials refresh_credentials() {
+    const std::lock_guard lock(mutex_);
+    if (credentials_.is_from_file) {
+      if (Result<S3Credentials> current = load_s3_credentials(); current.is_ok()) {
+        credentials_ = *std::move(current);
+      }
+    }
+    return credentials_;
+  }
+
+  Result<HttpResponse> send_attempt(HttpRequest request, const S3Credentials& credentials) {
     thread_local HttpClient client;
-    std::array<unsigned char, SHA256_DIGEST_LENGTH> hash{};
-    SHA256(reinterpret_cast<const unsigned char*>(request.body.data()), request.body.size(),
-           hash.data());
-    request.headers.push_back(fmt::format("x-amz-content-sha256: {:02x}", fmt::join(hash, "")));
-    Backoff backoff(std::chrono::milliseconds(100), std::chrono::seconds(15));
-    request.stall_timeout = kInitialStallTimeout;
-    const std::string original_url = request.url;
-    for (int attempt_count = 1;; ++attempt_count) {
+    request.access_key_id = credentials.access_key_id;
+    request.secret_access_key = credentials.secret_access_key;
+    if (!credentials.session_token.empty()) {
+      request.headers.push_back("x-amz-security-token: " + credentials.session_token);
+    }
+    for (int redirect_count = 0;; ++redirect_count) {
       request.timeout = deadline_ - std::chrono::steady_clock::now();
       Result<HttpResponse> response = client.send_request(request);
-      if (response.is_ok() && !response->redirect_url.empty() && attempt_count < kMaxAttemptCount) {
-        request.url = response->redirect_url;
-        continue;
+      RETURN_IF_ERROR(response);
+      has_answered_ = true;
+      if (response->redirect_url.empty() || redirect_count == kMaxRedirectCount) {
+        return response;
       }
-      Status status =
-          response.is_ok() ? convert_response(request, *response) : response.get_status();
+      request.url = response->redirect_url;
+    }
+  }
+
+  Result<std::string> send_request(HttpRequest request) {
+    request.headers.push_back("x-amz-content-sha256: " +
+                              absl::BytesToHexString(compute_digest(EVP_sha256(), request.body)));
+    Backoff backoff(options_.max_retry_delay / 128, options_.max_retry_delay);
+    request.stall_timeout = options_.stall_timeout;
+    for (int attempt_count = 1;; ++attempt_count) {
+      const S3Credentials credentials = refresh_credentials();
+      Result<HttpResponse> response = send_attempt(request, credentials);
+      Status status = response.is_ok()
+                          ? convert_response(request, *response, credentials.is_from_file)
+                          : response.get_status();
       if (status.is_ok()) {
         return std::move(response->body);
       }
       const bool is_timeout = status.get_code() == ErrorCode::kTimeout;
       const bool is_transient = is_timeout || status.get_code() == ErrorCode::kUnavailable;
       unanswered_write_count_ += is_transient && request.method == "PUT" ? 1 : 0;
-      request.stall_timeout *= is_timeout ? 2 : 1;
-      if (!is_transient || attempt_count == kMaxAttemptCount ||
-          std::chrono::steady_clock::now() + backoff.get_delay() >= deadline_) {
+      request.stall_timeout *= is_timeout && attempt_count < kSilentAttemptCount ? 2 : 1;
+      const Duration delay =
+          std::max(backoff.take_delay(), response.is_ok() ? response->retry_delay : Duration());
+      if (!is_transient || (attempt_count >= kSilentAttemptCount && !has_answered_) ||
+          std::chrono::steady_clock::now() + delay >= deadline_) {
         return status;
       }
-      std::this_thread::sleep_for(backoff.take_delay());
-      request.url = original_url;
+      if (attempt_count == kSilentAttemptCount) {
+        spdlog::warn("{}; the request is repeated until --timeout", status);
+      }
+      std::this_thread::sleep_for(delay);
     }
   }
 
   HttpRequest base_request_;
   std::string prefix_;  // Empty, or it ends with a slash.
   TimePoint deadline_;
+  S3Options options_;
   std::atomic<std::uint64_t> unanswered_write_count_ = 0;
+  std::atomic<bool> has_answered_ = false;
+  std::mutex mutex_;  // Guards the next one.
+  S3Credentials credentials_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<ObjectStore>> open_s3_store(std::string_view location, TimePoint deadline) {
+Result<std::unique_ptr<ObjectStore>> open_s3_store(std::string_view location, TimePoint deadline,
+                                                   const S3Options& options) {
   std::string bucket;
   std::string prefix;
   for (const std::filesystem::path& component : std::filesystem::path(location)) {
@@ -181,21 +233,19 @@ Result<std::unique_ptr<ObjectStore>> open_s3_store(std::string_view location, Ti
       get_variable("AWS_REGION", get_variable("AWS_DEFAULT_REGION", "us-east-1"));
   HttpRequest request{.url = get_variable("AWS_ENDPOINT_URL_S3", get_variable("AWS_ENDPOINT_URL")),
                       .max_response_bytes = kMaxObjectBytes,
+                      .may_use_proxy = true,
                       .ca_file = get_variable("AWS_CA_BUNDLE"),
-                      .signature_scope = fmt::format("aws:amz:{}:s3", region),
-                      .access_key_id = get_variable("AWS_ACCESS_KEY_ID"),
-                      .secret_access_key = get_variable("AWS_SECRET_ACCESS_KEY")};
-  if (request.url.find("://") == std::string::npos || request.access_key_id.empty() ||
-      request.secret_access_key.empty()) {
+                      .signature_scope = fmt::format("aws:amz:{}:s3", region)};
+  if (request.url.find("://") == std::string::npos) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "an s3:// repository needs the environment variables AWS_ENDPOINT_URL (as in "
-                      "https://HOST), AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
+                      "an s3:// repository needs the environment variable AWS_ENDPOINT_URL, as in "
+                      "https://HOST");
   }
-  if (const std::string token = get_variable("AWS_SESSION_TOKEN"); !token.empty()) {
-    request.headers.push_back("x-amz-security-token: " + token);
-  }
+  Result<S3Credentials> credentials = load_s3_credentials();
+  RETURN_IF_ERROR(credentials);
   request.url += (request.url.ends_with('/') ? "" : "/") + encode_url_component(bucket);
-  return std::make_unique<S3Store>(std::move(request), std::move(prefix), deadline);
+  return std::make_unique<S3Store>(std::move(request), *std::move(credentials), std::move(prefix),
+                                   deadline, options);
 }
 
 }  // namespace twinblk::backup

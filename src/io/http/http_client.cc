@@ -54,7 +54,7 @@ void set_request_options(CURL* handle, const HttpRequest& request) {
   curl_easy_setopt(handle, CURLOPT_URL, request.url.c_str());
   curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, request.method.c_str());
   curl_easy_setopt(handle, CURLOPT_PROTOCOLS_STR, "http,https");
-  curl_easy_setopt(handle, CURLOPT_PROXY, "");
+  curl_easy_setopt(handle, CURLOPT_PROXY, request.may_use_proxy ? nullptr : "");
   curl_easy_setopt(handle, CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS,
                    std::max<long>(1, request.timeout / std::chrono::milliseconds(1)));
@@ -130,6 +130,9 @@ Result<HttpResponse> HttpClient::send_request(const HttpRequest& request) {
   long status_code = 0;
   curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &status_code);
   response.redirect_url = find_redirect_url(handle, request, status_code);
+  curl_off_t retry_seconds = 0;
+  curl_easy_getinfo(handle, CURLINFO_RETRY_AFTER, &retry_seconds);
+  response.retry_delay = std::chrono::seconds(std::clamp<curl_off_t>(retry_seconds, 0, 3600));
   curl_easy_reset(handle);
   if (code == CURLE_ABORTED_BY_CALLBACK) {
     return make_error(ErrorCode::kTimeout, "{} {}: no byte was transferred for timeout_ms={}",

@@ -21,7 +21,8 @@ struct HttpRequest {
   // Unless it is zero, the request also fails after this long without a byte in either direction.
   Duration stall_timeout = Duration::zero();
   std::uint64_t max_response_bytes = 16 * kMiB;
-  std::string ca_file;  // Empty selects the system's certificate authorities.
+  bool may_use_proxy = false;  // That of http_proxy, https_proxy and no_proxy in the environment.
+  std::string ca_file;         // Empty selects the system's certificate authorities.
   // Unless it is empty, the request has an AWS Signature Version 4, as in "aws:amz:REGION:s3".
   std::string signature_scope;
   std::string access_key_id;
@@ -33,10 +34,11 @@ struct HttpResponse {
   std::string body;
   // Of status 307 or 308, unless it would replace https by another scheme.
   std::string redirect_url;
+  Duration retry_delay = Duration::zero();  // From Retry-After; at most an hour.
 };
 
 // A blocking client, used by one thread at a time. It reuses connections, verifies certificates,
-// follows no redirect and uses no proxy.
+// and follows no redirect.
 class HttpClient {
  public:
   HttpClient();

@@ -4,6 +4,7 @@ import http.client
 import http.server
 import os
 import random
+import re
 import socket
 import subprocess
 import threading
@@ -121,7 +122,8 @@ def s3_proxy(scratch_directory: Path, monkeypatch: pytest.MonkeyPatch) -> Iterat
         threading.Thread(target=proxy.serve_forever).start()
         try:
             wait_until(is_ready, "MinIO is ready")
-            for name in [name for name in os.environ if name.startswith("AWS_")]:
+            for name in [name for name in os.environ
+                         if name.startswith("AWS_") or name.lower().endswith("_proxy")]:
                 monkeypatch.delenv(name)
             monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{proxy.server_port}")
             monkeypatch.setenv("AWS_ACCESS_KEY_ID", "test")
@@ -173,8 +175,8 @@ def test_incremental_backups_restore_alone_in_another_cluster(
     for name, expected in [("confidential@b", second), ("renamed@c", first)]:
         repository.verify_restore(name, expected, offset)
         repository.run_json("delete", name)
-    assert {path.name for path in repository.path.rglob("*") if path.is_file()} == {
-        "config", "sentinel"}
+    assert sorted(str(path.relative_to(repository.path)) for path in repository.path.rglob("*")
+                  if path.is_file()) == ["backups/sentinel", "config"]
     repository.password_path.write_text("wrong")
     assert "password is wrong" in repository.get_error("list")
 
@@ -238,8 +240,9 @@ def test_killed_backup_resumes_through_s3_errors_and_paged_listings(
     repository.verify_restore(name, expected)
     assert repository.run_json("delete", name)["is_space_freed"]
     # The killed command's request for the manifest could still arrive, so a cancellation stays.
-    remaining_keys = [path.parent for path in scratch_directory.glob("s3/bucket/**/xl.meta")]
-    assert sorted(key.parent.name for key in remaining_keys) == ["a b&c", "backups", "cancelled"]
+    remaining_keys = sorted(str(path.parent.relative_to(scratch_directory / "s3/bucket/a b&c"))
+                            for path in scratch_directory.glob("s3/bucket/**/xl.meta"))
+    assert re.fullmatch("backups/sentinel cancelled/[-0-9a-f]+ config", " ".join(remaining_keys))
 
     assert "NoSuchBucket" in Repository(
         volume.cluster, scratch_directory, "s3://missing").get_error("list")

@@ -2,6 +2,7 @@
 
 import os
 import random
+import select
 import shlex
 import shutil
 import signal
@@ -104,3 +105,32 @@ def test_repeated_export_removes_what_a_killed_one_left(
         snapshots = volume.cluster.run_json("snapshot", "list", volume.name)
         assert len(snapshots) == expected_snapshot_count
     assert set(tmp_path.iterdir()) == {*outputs, wrapper}
+
+
+def test_export_accepts_the_longest_file_name(volume: Volume, tmp_path: Path) -> None:
+    output = tmp_path / ("x" * 255)
+    volume.cluster.run("volume", "export", volume.name, output)
+    assert list(tmp_path.iterdir()) == [output]
+
+
+def test_import_that_is_killed_before_it_connects_leaves_no_qemu_nbd(
+    shared_cluster: LocalCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    image, wrapper, pid_path = (tmp_path / name for name in ("disk.qcow2", "qemu-nbd", "pid"))
+    run_program("qemu-img", "create", "-f", "qcow2", image, MIB)
+    # Like qemu-nbd, it waits for a client that never negotiates.
+    wrapper.write_text(f"#!/bin/sh\necho $$ >{shlex.quote(str(pid_path))}\n"
+                       "kill -KILL $PPID\nexec sleep 60 >&- 2>&-\n")
+    wrapper.chmod(0o700)
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
+    shared_cluster.run("volume", "import", "killed", image, "--iops", 1000,
+                       expected_exit_code=-signal.SIGKILL)
+    try:
+        descriptor = os.pidfd_open(int(pid_path.read_text()))
+    except ProcessLookupError:
+        return
+    has_exited = select.select([descriptor], [], [], 10)[0]
+    if not has_exited:
+        signal.pidfd_send_signal(descriptor, signal.SIGKILL)
+    os.close(descriptor)
+    assert has_exited

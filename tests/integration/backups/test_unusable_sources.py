@@ -61,7 +61,11 @@ def test_backup_to_an_absent_share_fails(volume: Volume, scratch_directory: Path
     assert not share.exists()
     share.mkdir()
     assert "no repository" in repository.get_error("create", name, "--no-create")
-    repository.run_json("create", name)
+    for path in [share, share / "site1"]:
+        assert "mount point" in Repository(
+            volume.cluster, scratch_directory, f"file://{path}").get_error("create", name)
+    assert not any(share.iterdir())
+    repository.run_json("create", name, "--create")
 
     # The command has opened the repository once it waits for `config`.
     config_path = share / "site1/config"

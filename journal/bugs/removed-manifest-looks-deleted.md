@@ -1,0 +1,19 @@
+# A backup whose manifest was removed looked deleted
+
+The guide stated it as a limit. `backup verify` succeeded, and the next deletion in the group freed the backup's data, so that
+recovering the manifest no longer helped. A second reader (a model) added that nothing reported a damaged roster.
+
+**Cause.** The manifest was the only evidence of a complete backup.
+
+**Fix.** A creation ends by writing a `confirmed/` object, which a deletion removes first. With it, a missing manifest is treated
+exactly like a corrupt one: it is listed as damaged, fails `verify`, stops the group's collection, and is replaced by a repeated
+creation. `verify` also authenticates the rosters and these objects.
+
+**Rejected.** The roster as evidence: concurrent commands lose each other's updates of it, which would report deleted backups as lost.
+Confirming the backups of earlier releases afterwards: their programs delete no `confirmed/` object.
+
+**Tests.** `RemovedManifestIsDamageUntilItReturns`, `BackupWithoutItsManifestIsReplacedOrDeleted` and
+`VerificationNamesEachChangedTruncatedOrExchangedObject`, which no longer skips the roster. All failed before.
+
+**Cost.** One more object for each backup, and one more listing for each listing of the manifests. A new backup that the program of
+4020294 deletes is listed as damaged until it is deleted again.
