@@ -18,3 +18,9 @@ migration noticed.
 ## Test
 
 `test_requests_of_a_fenced_guest_fail`. It fails on 4020294.
+
+## Later
+
+A host now keeps every ended export that has a guest, also after the volume's deletion. Both cases are in that test, and failed
+before. The restart stays open as `restart_hangs_fenced_guest`: the holder cannot tell an ended export from one that its new host
+has not opened yet, and a wrong guess would fail the requests of a live guest.

@@ -1,6 +1,6 @@
 #include "app/mapping/export_file.h"
 
-#define FUSE_USE_VERSION 31
+#define FUSE_USE_VERSION 312
 #include <fcntl.h>
 #include <fuse.h>
 #include <sys/prctl.h>
@@ -13,6 +13,9 @@ namespace twinblk {
 namespace {
 
 constexpr off_t kMaxZeroBytes = off_t{1} << 30;
+// A thread must remain for get_attributes() while all requests wait. The kernel limits the
+// asynchronous ones to about a dozen, and a loop device sends the others one at a time.
+constexpr unsigned kMaxThreadCount = 256;
 
 ExportClient& get_client() { return *static_cast<ExportClient*>(fuse_get_context()->private_data); }
 
@@ -87,8 +90,11 @@ Status serve_export_file(ExportClient& client, const std::filesystem::path& path
   const std::unique_ptr<fuse, decltype(&fuse_destroy)> file_system(
       fuse_new(&arguments, &operations, sizeof(operations), &client), fuse_destroy);
   fuse_opt_free_args(&arguments);
+  const std::unique_ptr<fuse_loop_config, decltype(&fuse_loop_cfg_destroy)> threads(
+      fuse_loop_cfg_create(), fuse_loop_cfg_destroy);
+  fuse_loop_cfg_set_max_threads(threads.get(), kMaxThreadCount);
   if (file_system == nullptr || fuse_mount(file_system.get(), path.c_str()) != 0 ||
-      fuse_loop_mt(file_system.get(), /*clone_fd=*/0) != 0) {
+      fuse_loop_mt(file_system.get(), threads.get()) != 0) {
     return make_error(ErrorCode::kIoError, "the FUSE file system at {} has failed", path.string());
   }
   return {};

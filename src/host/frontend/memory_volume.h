@@ -103,6 +103,8 @@ class MemoryVolume final : public BlockVolume {
 
   void notify_guest_start() override { ++guest_start_count_; }
   void set_guest_possibly_stopped(bool is_stopped) override { is_guest_stopped_ = is_stopped; }
+  bool is_migration_destination() const override { return is_migration_destination_; }
+  void set_migration_destination() { is_migration_destination_ = true; }
   void set_guest_size_bytes(std::uint64_t size_bytes) override { guest_size_bytes_ = size_bytes; }
   Future<> wait_for_growth() override { return grown_.wait(); }
   Future<> refresh_size() override {
@@ -184,6 +186,7 @@ class MemoryVolume final : public BlockVolume {
   std::uint64_t size_bytes_;
   std::uint64_t refreshed_size_bytes_ = 0;
   std::uint64_t guest_size_bytes_ = 0;
+  bool is_migration_destination_ = false;
   std::map<std::uint64_t, std::vector<std::byte>> blocks_;  // By block index.
   Buffer last_written_buffer_;
   std::uint64_t request_count_ = 0;

@@ -52,7 +52,7 @@ VolumeController::VolumeController(ShardContext& context, proto::VolumeRecord re
 
 VolumeController::~VolumeController() {
   tasks_.cancel_all();
-  ended_export_ = {};
+  ended_exports_.cancel_all();
   migration_.reset();
   export_ = std::unique_ptr<Export>();
   stop_session();
@@ -177,7 +177,7 @@ Future<> VolumeController::end_export() {
   }
   metadata_.set_guest_size_bytes(0);
   metadata_.get_keys().erase_keys();
-  ended_export_ = keep_ended_export(std::move(ended));
+  ended_exports_.add_task(keep_ended_export(std::move(ended)));
   metadata_.notify_changed();
 }
 
@@ -186,9 +186,9 @@ Future<> VolumeController::end_export() {
 // vhost-user guest, which only this export can complete.
 Future<> VolumeController::keep_ended_export(EndedExport ended) {
   const auto pin = pin_controller();
-  while (ended.guest_export && !metadata_.is_deleted() &&
-         (ended.guest_export->has_dependent_guest() ||
-          (ended.guest_export->has_connections() && metadata_.get_record().has_migration()))) {
+  while (ended.guest_export && (ended.guest_export->has_dependent_guest() ||
+                                (ended.guest_export->has_connections() && !metadata_.is_deleted() &&
+                                 metadata_.get_record().has_migration()))) {
     co_await wait_at_most(context_.loop, kConnectionPollInterval, metadata_.wait_for_change());
   }
 }

@@ -97,7 +97,7 @@ class VolumeController {
   Sequence stopped_destaged_sequence_{};
   Result<std::unique_ptr<Export>> export_ = std::unique_ptr<Export>();
   std::optional<VolumeMigration> migration_;
-  Future<> ended_export_;
+  TaskSet ended_exports_;
   TaskSet tasks_;
 };
 

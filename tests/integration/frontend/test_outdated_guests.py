@@ -1,5 +1,7 @@
 """vhost-user guests whose export has ended, or whose volume grew while they did not run."""
 
+from contextlib import nullcontext
+
 import pytest
 
 from guest import Guest
@@ -9,17 +11,30 @@ from migrating_guest import MigratingGuest, MonitoredGuest
 from test_paused_guest import read_disk_size
 
 
-def test_requests_of_a_fenced_guest_fail(cluster: LocalCluster) -> None:
+@pytest.mark.parametrize("event", ["none", "deletion", "later_export", "restart"])
+def test_requests_of_a_fenced_guest_fail(cluster: LocalCluster, event: str) -> None:
     volume = cluster.create_volume(64 * MIB).attach("host0")
     with Guest(volume.qemu_vhost_user_arguments) as guest:
         volume.attach("host1", "--force")
         log_path = cluster.directory / "host0/node.log"
         wait_until(lambda: "attachment to this host has ended" in log_path.read_text(),
                    "host0 has ended the export")
-        guest.run_command("sleep 1; touch /tmp/failed; "
+        if event == "deletion":
+            volume.detach()
+            volume.delete()
+        elif event == "later_export":
+            volume.attach("host0", "--force")
+            volume.detach()
+        elif event == "restart":
+            cluster.kill_nodes(["host0"])
+            cluster.start_node("host0")
+        guest.run_command("sleep 2; touch /tmp/failed; "
                           "(dd if=/dev/vda of=/dev/null count=1 iflag=direct || "
                           "echo yes >/tmp/failed) >/dev/null 2>&1 & true")
-        wait_until(lambda: "yes" in guest.run_command("cat /tmp/failed"), "the read fails", 60)
+        is_known_bug = event == "restart"
+        with expect_known_bug("restart_hangs_fenced_guest") if is_known_bug else nullcontext():
+            wait_until(lambda: "yes" in guest.run_command("cat /tmp/failed"), "the read fails",
+                       3 if is_known_bug else 60)
 
 
 def test_paused_guest_sees_growth_after_two_migrations(
@@ -38,9 +53,8 @@ def test_paused_guest_sees_growth_after_two_migrations(
             guest.end_source()
             guest.run_migrate_command("--commit")
         guest.source.execute_qmp("cont")
-        assert read_disk_size(guest.source) in (64 * MIB, GIB)
-        with expect_known_bug("twice_migrated_guest_misses_growth"):
-            wait_until(lambda: read_disk_size(guest.source) == GIB, "the guest sees the growth", 5)
+        assert read_disk_size(guest.source) in (64 * MIB, GIB - 512, GIB)
+        wait_until(lambda: read_disk_size(guest.source) == GIB, "the guest sees the growth")
 
 
 def test_saved_guest_sees_growth_after_its_restore(
@@ -60,7 +74,6 @@ def test_saved_guest_sees_growth_after_its_restore(
         guest.execute_qmp("migrate-incoming", {"uri": f"exec:cat {state_path}"})
         guest.wait_for_migration_status("completed")
         guest.execute_qmp("cont")
-        assert read_disk_size(guest) in (64 * MIB, GIB)
-        with expect_known_bug("saved_guest_misses_growth"):
-            wait_until(lambda: read_disk_size(guest) == GIB, "the guest sees the new size", 5)
+        assert read_disk_size(guest) in (64 * MIB, GIB - 512, GIB)
+        wait_until(lambda: read_disk_size(guest) == GIB, "the guest sees the new size")
     state_path.unlink()

@@ -15,7 +15,7 @@ struct ClientOptions {
   std::uint16_t ring_size = 128;
   std::uint64_t data_bytes = kMiB;  // Guest memory for payloads, which starts at guest address 0.
   std::uint64_t features = kFeatures & ~kFeatureLogAll;
-  std::uint64_t protocol_features = kProtocolFeatures & ~kProtocolStatus;
+  std::uint64_t protocol_features = kProtocolFeatures & ~(kProtocolStatus | kProtocolSharedLog);
   // Waits until the socket may be readable. Returns false after a timeout.
   std::function<bool(int socket)> wait_for_input;
 };

@@ -54,6 +54,8 @@ class FrontendArbiter {
 
   // True if a frontend has been served and has not left, so that a new one may be its destination.
   bool has_owner() const { return last_served_ != nullptr || absent_; }
+  // True if a new connection may be that frontend's, after a restart of the host.
+  bool has_absent_owner() const { return absent_.has_value(); }
 
   std::uint64_t get_earlier_guest_size_bytes() const {
     return absent_ ? absent_->guest_size_bytes : 0;

@@ -310,15 +310,39 @@ void FrontendConnection::forget_stopped_device() {
   if (has_setting(kSetRingKick)) {
     return;
   }
-  for (const auto& [slot, setting] : Settings(settings_)) {
-    if (!(slot < SettingSlot{kSetInflightRegion})) {
-      change_setting(slot, {});
-    }
-  }
+  forget_settings_from({kSetInflightRegion});
   ConnectionState& state = get_state();
   state.has_started_ring = false;
   state.has_lost_log = false;
   state.device_status = 0;
+  state.restored_size_tag = 0;
+}
+
+void FrontendConnection::forget_settings_from(SettingSlot first_slot) {
+  for (const auto& [slot, setting] : Settings(settings_)) {
+    if (!(slot < first_slot)) {
+      change_setting(slot, {});
+    }
+  }
+}
+
+bool FrontendConnection::forget_reset_rings(const Message& message) {
+  if (message.header.type != kSetRingSize) {
+    return false;
+  }
+  const Result<RingState> ring = decode_ring_payload<RingState>(message);
+  if (!ring.is_ok() || find_setting({kSetRingKick, ring->index}) == nullptr) {
+    return false;
+  }
+  for (const auto& [slot, setting] : settings_) {
+    const SettingSlot enabled{kSetRingEnable, slot.index};
+    if (slot.type == kSetRingKick &&
+        (find_setting(enabled) == nullptr || decode_setting<RingState>(enabled).value != 0)) {
+      return false;
+    }
+  }
+  forget_settings_from({kSetRingSize});
+  return true;
 }
 
 Status FrontendConnection::record_features(const Message& message, std::uint64_t offered_features) {
@@ -466,7 +490,10 @@ ReplyResult FrontendConnection::read_config(const Message& message) const {
   }
   const std::uint64_t size_bytes = get_state().offered_size_bytes;
   if (offset == 0) {
-    get_state().reported_size_bytes = size_bytes;
+    const std::uint64_t previous_bytes = get_state().reported_size_bytes.exchange(size_bytes);
+    if (previous_bytes != 0 && previous_bytes != size_bytes) {
+      get_state().restored_size_tag = 0;
+    }
   }
   std::string config = encode_payload(make_block_config(size_bytes));
   config.resize(kMaxConfigBytes);

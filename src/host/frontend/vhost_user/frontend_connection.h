@@ -38,7 +38,19 @@ struct ConnectionState {
   std::atomic<std::uint8_t> device_status;
   // The frontend may be a migration's destination, and no kGetStatus has found its rings confirmed.
   std::atomic<bool> may_have_stale_memory;
+  // From the rings, until the frontend reads a new size and interrupts the guest. Zero if the guest
+  // knows `reported_size_bytes`.
+  std::atomic<std::uint16_t> restored_size_tag;
+
+  void restore_size_tag(std::optional<std::uint16_t> tag) {
+    restored_size_tag = tag.value_or(restored_size_tag);
+  }
+  std::uint16_t get_guest_size_tag() const {
+    return restored_size_tag != 0 ? restored_size_tag.load() : make_size_tag(reported_size_bytes);
+  }
 };
+
+static_assert(sizeof(ConnectionState) == 208, "the state file of an earlier release has this size");
 
 struct Reply {
   std::string payload;
@@ -63,7 +75,11 @@ class FrontendConnection {
   // Updates the settings, and returns the reply unless it is an acknowledgement. It does not access
   // shared memory of the frontend, and does not accept kGetRingBase.
   Result<std::optional<Reply>> apply_message(const Message& message);
-  // The equivalent for kGetRingBase, after the ring has stopped at `position`.
+  // Some frontends reset a device by disabling its rings, and then configure them again. If
+  // `message` shows that, this removes the rings' settings and returns true. The guest has reused
+  // their memory.
+  bool forget_reset_rings(const Message& message);
+  // The equivalent of apply_message() for kGetRingBase, after the ring has stopped at `position`.
   Reply record_ring_stop(RingState position);
   Status finish_message(const MessageHeader& header, std::optional<Reply> reply,
                         bool is_accepted = true);
@@ -100,6 +116,7 @@ class FrontendConnection {
   Status record_setting(const Message& message, std::size_t descriptor_count,
                         std::uint32_t index = 0);
   void forget_stopped_device();
+  void forget_settings_from(SettingSlot first_slot);
   Status record_features(const Message& message, std::uint64_t offered_features);
   Status record_ring_eventfd(const Message& message);
   Status record_memory_table(const Message& message);

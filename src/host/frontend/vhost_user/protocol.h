@@ -95,6 +95,13 @@ inline constexpr std::uint32_t kRingFlagLog = 1;
 // dirty log complete. Drivers test only the lowest bit. See
 // docs/reference/formats/inflight-region.md.
 inline constexpr std::uint16_t kUsedFlagServed = 0x8000;
+// In the same flags, from such a stop until the next start: a hash of the size that the guest
+// knows.
+inline constexpr std::uint16_t kUsedSizeTagMask = 0x7ffe;
+// It is zero only for the size zero, which means unknown. The modulus is a prime.
+constexpr std::uint16_t make_size_tag(std::uint64_t size_bytes) {
+  return size_bytes == 0 ? 0 : static_cast<std::uint16_t>(2 * (1 + size_bytes % 16381));
+}
 // In ConfigHeader::flags.
 inline constexpr std::uint32_t kConfigFlagMigration = 1;
 

@@ -84,9 +84,12 @@ class Session {
   Future<> block_frontend();
   Future<Result<std::optional<Reply>>> handle_message(Message& message);
   Future<Status> receive_handover(Message& message);
+  Status refuse_unsafe_destination(const Message& message) const;
+  void remove_queues();
   Status restore_device();
   void resume_earlier_connection();
   Future<> announce_growth();
+  bool has_guest_missed_growth() const;
   void update_offered_size();
   void publish_guest_size();
   Status configure_device(Message& message);
@@ -104,6 +107,7 @@ class Session {
   ConnectionState& state_;
   FileDescriptor backend_channel_;
   bool has_resumed_ = false;
+  bool may_offer_smaller_size_ = false;
   Settings handover_settings_;
   std::unique_ptr<HeldConnection> adopted_;
   Condition ring_started_;
@@ -166,6 +170,12 @@ Future<Result<std::optional<Reply>>> Session::handle_message(Message& message) {
     co_return std::optional(connection_.record_ring_stop(*position));
   }
   resume_earlier_connection();
+  if (type == MessageType::kSetProtocolFeatures) {
+    CO_RETURN_IF_ERROR(refuse_unsafe_destination(message));
+  }
+  if (connection_.forget_reset_rings(message)) {
+    remove_queues();
+  }
   if (type == MessageType::kGetConfig) {
     update_offered_size();
   }
@@ -196,6 +206,29 @@ Future<Status> Session::receive_handover(Message& message) {
   adopted_ = std::make_unique<HeldConnection>(device_.shared.loop, *std::move(connection));
   co_await adopted_->share_settings();
   co_return Status(ErrorCode::kUnavailable, "the handover is complete");
+}
+
+// Without kProtocolStatus, nothing can keep a destination from resuming a guest with stale memory.
+Status Session::refuse_unsafe_destination(const Message& message) const {
+  const Result<std::uint64_t> features = message.decode_payload<std::uint64_t>();
+  RETURN_IF_ERROR(features);
+  if (state_.may_have_stale_memory && !device_.shared.arbiter.has_absent_owner() &&
+      !connection_.has_setting(MessageType::kSetProtocolFeatures) &&
+      (*features & (kProtocolSharedLog | kProtocolStatus)) == kProtocolSharedLog) {
+    return {ErrorCode::kUnsupported,
+            "the frontend may be a migration's destination, and lacks the protocol feature STATUS; "
+            "use QEMU 7.2 or later there"};
+  }
+  return {};
+}
+
+// It does not access guest memory.
+void Session::remove_queues() {
+  queues_.clear();
+  device_.frontend.started_ring_count = 0;
+  device_.frontend.halted_ring_count = 0;
+  device_.frontend.refused_ring_count = 0;
+  device_.shared.arbiter.record_stopped_frontend();
 }
 
 // It does not suspend, so no request is fetched before every ring has started.
@@ -252,28 +285,53 @@ void Session::resume_earlier_connection() {
 Future<> Session::announce_growth() {
   BlockVolume& volume = device_.shared.volume;
   const auto needs_announcement = [&] {
-    return backend_channel_.is_valid() && state_.reported_size_bytes != volume.get_size_bytes() &&
+    return backend_channel_.is_valid() &&
+           (state_.reported_size_bytes != volume.get_size_bytes() || has_guest_missed_growth()) &&
            std::ranges::any_of(queues_,
                                [](const auto& entry) { return entry.second.is_started(); });
   };
+  EventLoop& loop = device_.shared.loop;
   while (true) {
-    for (Duration delay = kAnnouncementDelay; needs_announcement(); delay = kAnnouncementInterval) {
-      co_await device_.shared.loop.sleep_for(delay);
-      if (needs_announcement() &&
-          !send_message(backend_channel_.get(), kConfigChanged, 0, {}).is_ok()) {
+    std::uint64_t outdated_size_bytes = 0;
+    for (TimePoint repetition_time; needs_announcement();) {
+      co_await loop.sleep_for(kAnnouncementDelay);
+      if (has_guest_missed_growth()) {
+        // The guest may instead know a larger size than this host.
+        co_await volume.refresh_size();
+        may_offer_smaller_size_ = true;
+      }
+      if (!needs_announcement() || (outdated_size_bytes == state_.reported_size_bytes &&
+                                    loop.get_time() < repetition_time)) {
+        continue;
+      }
+      outdated_size_bytes = state_.reported_size_bytes;
+      repetition_time = loop.get_time() + kAnnouncementInterval;
+      if (!send_message(backend_channel_.get(), kConfigChanged, 0, {}).is_ok()) {
         backend_channel_ = {};
       }
     }
+    may_offer_smaller_size_ = false;
     Future<> grown = volume.wait_for_growth();
     Future<> started = ring_started_.wait();
     co_await wait_for_any(grown, started);
   }
 }
 
+// The frontend has the current size, but got its guest from one that had another.
+bool Session::has_guest_missed_growth() const {
+  const std::uint64_t size_bytes = device_.shared.volume.get_size_bytes();
+  return state_.reported_size_bytes == size_bytes && size_bytes > kSectorBytes &&
+         state_.get_guest_size_tag() != make_size_tag(size_bytes);
+}
+
 // QEMU interrupts the guest only if the size differs from what it read before. So a migration's
-// destination first gets the size that the guest knows, and then the announcement.
+// destination first gets the size that the guest knows, and then the announcement. If that size is
+// not known, the guest's growth takes two steps.
 void Session::update_offered_size() {
   std::uint64_t size_bytes = device_.shared.volume.get_size_bytes();
+  if (may_offer_smaller_size_ && has_guest_missed_growth()) {
+    size_bytes -= kSectorBytes;
+  }
   if (const std::uint64_t guest_bytes = device_.shared.volume.get_incoming_guest_size_bytes();
       guest_bytes != 0 && !state_.has_started_ring && backend_channel_.is_valid()) {
     size_bytes = std::min(size_bytes, guest_bytes);

@@ -1,11 +1,14 @@
 // Messages, changes of guest memory, the dirty log, ring stops and reconnects.
 
+#include <fcntl.h>
 #include <sys/socket.h>
 
+#include <fstream>
 #include <set>
 
 #include "host/frontend/vhost_user/ring/inflight_tracker.h"
 #include "host/frontend/vhost_user/test_fixture.h"
+#include "support/checkers/targets/target_check.h"
 
 namespace twinblk::vhost_user {
 namespace {
@@ -412,6 +415,77 @@ TEST_F(VhostUserSessionTest, GrowthIsAnnouncedUntilTheConfigurationIsRead) {
             VIRTIO_BLK_S_OK);
 }
 
+TEST_F(VhostUserSessionTest, RestoredGuestIsToldOfGrowthOnlyIfItHasMissedIt) {
+  // Like QEMU, it reads the configuration before it gets the guest, and after each announcement.
+  const auto list_sizes_after_restore = [&](std::size_t expected_count) {
+    stop_ring(0);
+    stop_ring(1);
+    client.close_connection();
+    server.restart_server();
+    client.drop_inflight_region();
+    EXPECT_TRUE(client.connect_to_server(server.get_socket_path()).is_ok());
+    std::array<int, 2> sockets{};
+    EXPECT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, sockets.data()), 0);
+    const FileDescriptor channel(sockets[0]);
+    send_command(kSetBackendChannel, {}, FileDescriptor(sockets[1]).get());
+    std::vector<std::uint64_t> sizes{client.read_config()->capacity * kSectorBytes};
+    EXPECT_TRUE(client.start_device().is_ok());
+    MessageReader reader;
+    for (int count = 0; count < 30 || (count < 1000 && sizes.size() < expected_count); ++count) {
+      wait_for(loop->sleep_for(std::chrono::milliseconds(10)));
+      if (*reader.receive_available(channel.get())) {
+        reader.take_message();
+        sizes.push_back(client.read_config()->capacity * kSectorBytes);
+      }
+    }
+    return sizes;
+  };
+  constexpr std::uint64_t kNewBytes = 2 * TestServer::kVolumeBytes;
+  ASSERT_TRUE(client.read_config().is_ok());
+  EXPECT_THAT(list_sizes_after_restore(1), testing::ElementsAre(TestServer::kVolumeBytes));
+  server.volume.grow_volume(kNewBytes);
+  EXPECT_THAT(list_sizes_after_restore(3),
+              testing::ElementsAre(kNewBytes, kNewBytes - kSectorBytes, kNewBytes));
+  EXPECT_THAT(list_sizes_after_restore(1), testing::ElementsAre(kNewBytes));
+}
+
+TEST_F(VhostUserSessionTest, DestinationThatCannotBeBlockedIsRefused) {
+  const auto is_accepted = [&](std::uint64_t protocol_features) {
+    Client destination = *Client::create(
+        {.protocol_features = protocol_features, .wait_for_input = [&](int socket) {
+           return server.run_until([socket] { return TestServer::is_readable(socket); });
+         }});
+    return destination.connect_to_server(server.get_socket_path()).is_ok();
+  };
+  constexpr std::uint64_t kOldFeatures = kProtocolFeatures & ~kProtocolStatus;
+  EXPECT_FALSE(is_accepted(kOldFeatures));
+  EXPECT_TRUE(is_accepted(kProtocolFeatures));
+  client.close_connection();
+  server.run_iterations();
+  EXPECT_TRUE(is_accepted(kOldFeatures));
+  server.volume.set_migration_destination();
+  EXPECT_FALSE(is_accepted(kOldFeatures));
+  EXPECT_TRUE(is_accepted(kProtocolFeatures));
+}
+
+TEST_F(VhostUserSessionTest, DeviceThatIsResetWithoutARingStopStartsAgain) {
+  ASSERT_EQ(execute_request(VIRTIO_BLK_T_IN), VIRTIO_BLK_S_OK);
+  send_command(kSetRingEnable, encode_payload(RingState{0, 0}));
+  send_command(kSetRingEnable, encode_payload(RingState{1, 0}));
+  send_command(kResetOwner, {});
+  const std::span<std::byte> rings = client.get_memory().subspan(kDataBytes);
+  std::ranges::fill(rings, std::byte{0xaa});
+  send_command(kSetRingSize, encode_payload(RingState{0, 128}));
+  EXPECT_EQ(std::ranges::count(rings, std::byte{0xaa}), std::ssize(rings));
+
+  std::ranges::fill(rings, std::byte{0});
+  get_ring() = DriverRing(client.get_memory(), kDataBytes, 128, /*has_event_index=*/true);
+  client.drop_inflight_region();
+  ASSERT_TRUE(client.start_device().is_ok());
+  EXPECT_EQ(execute_request(VIRTIO_BLK_T_IN), VIRTIO_BLK_S_OK);
+  EXPECT_EQ(server.get_export().describe_guest_problem().find("guest with"), std::string::npos);
+}
+
 TEST_F(VhostUserSessionTest, RestartedServerKnowsTheSizeThatARunningGuestHasRead) {
   server.volume.grow_volume(2 * TestServer::kVolumeBytes);
   ASSERT_TRUE(client.read_config().is_ok());
@@ -425,6 +499,29 @@ TEST_F(VhostUserSessionTest, RequestBeyondOutdatedSizeIsServed) {
   constexpr std::uint64_t kSector = TestServer::kVolumeBytes / kSectorBytes;
   EXPECT_EQ(execute_request(VIRTIO_BLK_T_IN, kSector), VIRTIO_BLK_S_OK);
   EXPECT_EQ(execute_request(VIRTIO_BLK_T_IN, 2 * kSector), VIRTIO_BLK_S_IOERR);
+}
+
+TEST(GuestMemoryTest, OnlyADaxDeviceIsAcceptedWithItsSizeAndAlignment) {
+  const TemporaryDirectory sysfs;
+  const FileDescriptor file(open("/dev/null", O_RDWR | O_CLOEXEC));
+  EXPECT_FALSE(read_memory_file_size(file.get()).is_ok());
+  const std::filesystem::path device = sysfs.get_path() / "dev/char/1:3";
+  std::filesystem::create_directories(device);
+  std::ofstream(device / "size") << kGiB << "\n";
+  std::ofstream(device / "align") << 2 * kMiB << "\n";
+  EXPECT_FALSE(read_memory_file_size(file.get(), sysfs.get_path()).is_ok());
+  std::filesystem::create_symlink("../../../bus/dax", device / "subsystem");
+  const Result<MemoryFileSize> size = read_memory_file_size(file.get(), sysfs.get_path());
+  ASSERT_TRUE(size.is_ok());
+  EXPECT_EQ(size->file_bytes, kGiB);
+  EXPECT_EQ(size->page_bytes, 2 * kMiB);
+}
+
+// QEMU 11.1 never offers this feature, so it rejects the state of a guest that has negotiated it.
+TEST(VhostUserFeaturesTest, GuestCanMigrateToEveryQemu) {
+  expect_at_most("unportable_feature_count",
+                 std::popcount(kFeatures & make_bit(VIRTIO_BLK_F_SIZE_MAX)), 0,
+                 ExpectedFailure{.regression_limit = 1});
 }
 
 TEST(InflightTrackerTest, CrashInsideABatchRepeatsExactlyTheUnpublishedRequests) {

@@ -47,7 +47,12 @@ Result<std::uint16_t> stop_started_ring(const FrontendConnection& connection, st
   const MappedAccess access;
   Result<SplitRing> ring =
       SplitRing::start_ring(options, memory, log, InflightTracker(*inflight_region, index));
-  return ring.is_ok() ? ring->stop_ring(!connection.get_state().has_lost_log) : options.base;
+  if (!ring.is_ok()) {
+    return options.base;
+  }
+  ConnectionState& state = connection.get_state();
+  state.restore_size_tag(ring->get_size_tag());
+  return ring->stop_ring(!state.has_lost_log, state.get_guest_size_tag());
 }
 
 }  // namespace
@@ -134,6 +139,7 @@ Status UnservedConnection::answer_messages() {
       break;
     }
     const MessageHeader& header = (*message)->header;
+    connection_.forget_reset_rings(**message);
     Result<std::optional<Reply>> reply =
         header.type == kGetRingBase ? stop_ring(**message) : connection_.apply_message(**message);
     RETURN_IF_ERROR(reply);

@@ -3,8 +3,10 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 
 #include <algorithm>
+#include <fstream>
 
 namespace twinblk::vhost_user {
 namespace {
@@ -24,22 +26,42 @@ Result<FileDescriptor> create_shared_file(const char* name, std::uint64_t size_b
   return file;
 }
 
+Result<MemoryFileSize> read_memory_file_size(int descriptor,
+                                             const std::filesystem::path& sysfs_directory) {
+  struct stat file_status{};
+  fstat(descriptor, &file_status);
+  if (S_ISREG(file_status.st_mode)) {
+    // On hugetlbfs the block size is the page size.
+    return MemoryFileSize{
+        static_cast<std::uint64_t>(file_status.st_size),
+        static_cast<std::uint64_t>(std::max<long>(file_status.st_blksize, sysconf(_SC_PAGESIZE)))};
+  }
+  const std::filesystem::path device =
+      sysfs_directory /
+      fmt::format("dev/char/{}:{}", major(file_status.st_rdev), minor(file_status.st_rdev));
+  std::error_code error;
+  MemoryFileSize size;
+  if (S_ISCHR(file_status.st_mode) &&
+      std::filesystem::read_symlink(device / "subsystem", error).filename() == "dax" &&
+      std::ifstream(device / "size") >> size.file_bytes &&
+      std::ifstream(device / "align") >> size.page_bytes && size.page_bytes > 0) {
+    return size;
+  }
+  return Status(ErrorCode::kInvalidArgument,
+                "the shared memory is neither a regular file nor a DAX device");
+}
+
 Result<std::shared_ptr<SharedMapping>> SharedMapping::map_file(
     int descriptor, FileRange range, const std::shared_ptr<MappingBudget>& budget) {
-  struct stat file_status{};
-  if (fstat(descriptor, &file_status) != 0 || !S_ISREG(file_status.st_mode)) {
-    return Status(ErrorCode::kInvalidArgument, "the shared memory is not a regular file");
-  }
-  const auto file_bytes = static_cast<std::uint64_t>(file_status.st_size);
+  const Result<MemoryFileSize> file_size = read_memory_file_size(descriptor);
+  RETURN_IF_ERROR(file_size);
+  const auto [file_bytes, page_bytes] = *file_size;
   if (range.size_bytes == 0 || range.size_bytes > kMaxMappedBytes || range.offset > file_bytes ||
       range.size_bytes > file_bytes - range.offset) {
     return make_error(ErrorCode::kInvalidArgument,
                       "cannot map size_bytes={} at offset={} of a file with file_bytes={}",
                       range.size_bytes, range.offset, file_bytes);
   }
-  // On hugetlbfs the block size is the page size.
-  const auto page_bytes =
-      static_cast<std::uint64_t>(std::max<long>(file_status.st_blksize, sysconf(_SC_PAGESIZE)));
   const std::uint64_t head_bytes = range.offset % page_bytes;
   const std::uint64_t mapped_bytes =
       divide_rounding_up(head_bytes + range.size_bytes, page_bytes) * page_bytes;

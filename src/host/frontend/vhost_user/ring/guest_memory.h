@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <cstddef>
+#include <filesystem>
 #include <memory>
 #include <span>
 #include <vector>
@@ -29,6 +30,15 @@ void store_shared(std::byte* address, T value) {
 // Returns a zero-filled memfd.
 Result<FileDescriptor> create_shared_file(const char* name, std::uint64_t size_bytes,
                                           bool is_size_fixed = false);
+
+struct MemoryFileSize {
+  std::uint64_t file_bytes = 0;
+  std::uint64_t page_bytes = 0;  // The alignment of a mapping.
+};
+
+// Accepts only a regular file or a DAX device, since mapping another device has other effects.
+Result<MemoryFileSize> read_memory_file_size(int descriptor,
+                                             const std::filesystem::path& sysfs_directory = "/sys");
 
 class SharedMapping {
  public:

@@ -92,6 +92,7 @@ void RequestQueue::update_mapping() {
     status = ring.get_status();
     if (ring.is_ok()) {
       ring_ = *std::move(ring);
+      device_.frontend.state->restore_size_tag(ring_->get_size_tag());
       requests_.resize(options_.size);
       small_requests_.resize(options_.size);
     }
@@ -152,8 +153,9 @@ Future<std::uint16_t> RequestQueue::stop_queue() {
   }
   if (ring_) {
     publish_completions();
-    const bool is_log_complete = !device_.frontend.state->has_lost_log;
-    device_.access_memory([&] { options_.base = ring_->stop_ring(is_log_complete); });
+    const ConnectionState& state = *device_.frontend.state;
+    device_.access_memory(
+        [&] { options_.base = ring_->stop_ring(!state.has_lost_log, state.get_guest_size_tag()); });
   }
   poller_.unlink();
   unblock_task_ = {};

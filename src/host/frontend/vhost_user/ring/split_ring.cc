@@ -113,8 +113,10 @@ Result<SplitRing> SplitRing::start_ring(const RingOptions& options,
   RETURN_IF_ERROR(ring.set_addresses(options.addresses, std::move(memory)));
   ring.used_index_ = load_shared<std::uint16_t>(ring.used_ + kRingIndexOffset);
   const bool was_tracked = ring.tracker_.is_initialized();
-  if (ring.tracker_.is_unused() &&
-      (load_shared<std::uint16_t>(ring.used_ + kRingFlagsOffset) & kUsedFlagServed) != 0) {
+  if (const auto flags = load_shared<std::uint16_t>(ring.used_ + kRingFlagsOffset);
+      (flags & kUsedFlagServed) == 0) {
+    ring.size_tag_ = flags & kUsedSizeTagMask;
+  } else if (ring.tracker_.is_unused()) {
     COUNT_PROBE("vhost_user.unconfirmed_ring_refused");
     return Status(ErrorCode::kRefused, "the migration's source has not confirmed the ring's stop");
   }
@@ -135,11 +137,11 @@ Result<SplitRing> SplitRing::start_ring(const RingOptions& options,
   return ring;
 }
 
-std::uint16_t SplitRing::stop_ring(bool is_log_complete) {
+std::uint16_t SplitRing::stop_ring(bool is_log_complete, std::uint16_t size_tag) {
   store_resubmissions();
   set_notifications_enabled(true);
   if (is_log_complete) {
-    store_used<std::uint16_t>(kRingFlagsOffset, 0);
+    store_used(kRingFlagsOffset, size_tag);
   }
   return static_cast<std::uint16_t>(next_available_ - resubmissions_.size());
 }

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "host/frontend/vhost_user/ring/guest_memory.h"
@@ -90,7 +91,9 @@ class SplitRing {
 
   // Requires that every fetched request is published. Returns the `base` for a later start, which
   // needs no inflight region. `is_log_complete` confirms that the frontend can migrate the ring.
-  std::uint16_t stop_ring(bool is_log_complete);
+  std::uint16_t stop_ring(bool is_log_complete, std::uint16_t size_tag = 0);
+  // What the previous stop has stored. Nothing if the ring was not stopped.
+  std::optional<std::uint16_t> get_size_tag() const { return size_tag_; }
 
  private:
   SplitRing(const RingOptions& options, const DirtyLog& log, InflightTracker tracker);
@@ -117,6 +120,7 @@ class SplitRing {
   std::vector<std::uint16_t> unpublished_heads_;
   std::vector<std::uint16_t> resubmissions_;  // The next one is last.
   InflightTracker tracker_;
+  std::optional<std::uint16_t> size_tag_;
 };
 
 }  // namespace twinblk::vhost_user
