@@ -11,6 +11,9 @@
 
 namespace twinblk {
 
+// The ReadPayer of all snapshot exports of a host. No volume id has its highest bit set.
+inline constexpr VolumeId kExportPayerId{UINT64_MAX};
+
 inline qos::PacerOptions make_pacer_options(std::uint64_t paid_iops, std::uint64_t weight) {
   return {.paid_iops = std::max(static_cast<double>(paid_iops), 1.0),
           .weight = std::max(static_cast<double>(weight), 1.0)};

@@ -174,6 +174,9 @@ Future<qos::VolumePacer::Turn> StorePacer::acquire_read_turn(Traffic traffic, st
 qos::RequestTag StorePacer::charge_read(Traffic traffic, std::uint64_t cost,
                                         qos::Congestion congestion) {
   const TimePoint now = loop_.get_time();
+  if (is_divisor_ignored_) {
+    congestion.reservation_divisor = 1;
+  }
   qos::RequestTag tag = get_flow(traffic).pacer.charge_request(
       qos::Traffic::kRead, static_cast<double>(cost),
       traffic == Traffic::kBackground ? amplify_divisor(congestion) : congestion, now);

@@ -56,6 +56,8 @@ class StorePacer {
   }
   qos::VolumePacer& get_guest_pacer() { return guest_.pacer; }
   void set_rate(const VolumeRate& rate);
+  // For a reservation that is a minimum of progress, and so holds on an oversubscribed backend.
+  void exempt_reads_from_divisor() { is_divisor_ignored_ = true; }
 
   // States what the guest paid for blocks that destage is about to write.
   void record_destage(std::span<const Extent> extents);
@@ -84,6 +86,7 @@ class StorePacer {
 
   EventLoop& loop_;
   VolumeRate rate_;
+  bool is_divisor_ignored_ = false;
   std::uint64_t guest_write_count_ = 0;
   double paid_ios_per_block_ = static_cast<double>(kBlockSize) / kPaidIoBytes;  // A recent mean.
   std::uint64_t sampled_block_count_ = 0;

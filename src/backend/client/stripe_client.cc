@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "backend/api/volume_rate.h"
 #include "backend/client/group_selection.h"
 #include "backend/client/piece_reader.h"
 #include "backend/client/read_plan.h"
@@ -269,6 +270,9 @@ std::unique_ptr<PacedStripeStore> StripeClient::open_store_for_payer(VolumeId vo
   if (!pacer) {
     pacer = std::make_shared<StorePacer>(context_->loop);
     pacer->set_rate({.paid_iops = payer.paid_iops, .weight = payer.weight});
+    if (payer.volume_id == kExportPayerId) {
+      pacer->exempt_reads_from_divisor();
+    }
     register_payer(*context_, payer.volume_id, pacer);
     context_->background_tasks.add_task(retain_pacer(context_->loop, pacer));
   }

@@ -7,11 +7,12 @@
 #include "host/volume/shard_context.h"
 #include "host/volume/volume_keys.h"
 #include "proto/snapshot_records.pb.h"
+#include "qos/admission/volume_admission.h"
 
 namespace twinblk {
 
-// The contents of a snapshot's export. It reads from the backend's spare capacity, and bypasses the
-// read cache, so that a backup evicts no guest's blocks.
+// The contents of a snapshot's export. All exports of a host share the backend rate of one small
+// volume. It bypasses the read cache, so that a backup evicts no guest's blocks.
 class SnapshotVolume final : public BlockVolume {
  public:
   // `context` outlives this object.
@@ -28,7 +29,13 @@ class SnapshotVolume final : public BlockVolume {
   Future<Result<std::vector<ByteRange>>> find_changed_ranges(ByteRange range) override;
 
  private:
+  void update_window(TimePoint now);
+  Future<Result<BufferList>> read_range(ByteRange range);
+
   EventLoop& loop_;
+  CopyService& local_service_;
+  VolumeAdmission admission_{loop_};
+  TimePoint window_expiry_ = TimePoint::min();
   proto::SnapshotExportRecord record_;
   std::unique_ptr<LayeredVolume> layers_;
   VolumeKeys keys_;

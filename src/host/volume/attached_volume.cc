@@ -1,12 +1,11 @@
 #include "host/volume/attached_volume.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/container/inlined_vector.h>
 
 #include <algorithm>
-#include <iterator>
 
 #include "base/probe.h"
+#include "host/volume/sliced_read.h"
 #include "metadata/lease/migration_transitions.h"
 
 namespace twinblk {
@@ -15,24 +14,6 @@ namespace {
 constexpr Duration kRetryInterval = std::chrono::milliseconds(20);
 // A failure repeats only one slice of a forwarded read.
 constexpr std::uint64_t kForwardedSliceBlocks = kMiB / kBlockSize;
-
-using SliceReads = absl::InlinedVector<Future<Result<BufferList>>, 1>;
-
-Future<Result<BufferList>> join_slices(SliceReads reads) {
-  BufferList buffers;
-  for (Future<Result<BufferList>>& read : reads) {
-    Result<BufferList> slice = co_await read;
-    CO_RETURN_IF_ERROR(slice);
-    std::ranges::move(*slice, std::back_inserter(buffers));
-  }
-  co_return std::move(buffers);
-}
-
-Future<Result<BufferList>> hold_permit(Future<Result<BufferList>> read, ReadWindow::Permit permit) {
-  // A parameter would live until the caller destroys the Future.
-  const ReadWindow::Permit held_permit = std::move(permit);
-  co_return co_await read;
-}
 
 std::uint64_t count_padding_ios(ByteRange range) {
   return count_paid_ios(get_covering_blocks(range).get_size_bytes()) -
@@ -268,8 +249,10 @@ Future<> AttachedVolume::follow_rate() {
 
 Future<Result<BufferList>> AttachedVolume::read_within_share(ByteRange range, TimePoint now) {
   const std::uint64_t slice_bytes = admission_.record_read_arrival(range.size_bytes, now);
-  return slice_bytes == 0 ? read_blocks(range)
-                          : read_in_slices(range, slice_bytes / kBlockSize, now);
+  return slice_bytes == 0
+             ? read_blocks(range)
+             : read_in_slices(admission_, range, slice_bytes, now,
+                              std::bind_front(&AttachedVolume::read_with_permit, this));
 }
 
 // A clone's misses are counted only when they complete, so its recent ones predict the next.
@@ -285,34 +268,19 @@ bool AttachedVolume::predict_image_miss(std::uint64_t size_bytes) {
   return true;
 }
 
-// The window would leave the backend idle, which has its own controller. So a read that waits for
-// another node returns its permit at once.
 Future<Result<BufferList>> AttachedVolume::read_with_permit(ByteRange range,
                                                             ReadWindow::Permit permit) {
   const std::uint64_t miss_bytes = reads_.miss_bytes;
   Future<Result<BufferList>> read = read_blocks(range);
   const bool is_local = reads_.miss_bytes == miss_bytes && is_serving() &&
                         !predict_image_miss(get_covering_blocks(range).get_size_bytes());
-  return is_local && !read.is_ready() ? hold_permit(std::move(read), std::move(permit))
-                                      : std::move(read);
-}
-
-Future<Result<BufferList>> AttachedVolume::read_in_slices(ByteRange range,
-                                                          std::uint64_t slice_block_count,
-                                                          TimePoint now) {
-  COUNT_PROBE("host.read_sliced");
-  const BlockRange blocks = get_covering_blocks(range);
-  absl::InlinedVector<std::pair<BlockRange, Future<ReadWindow::Permit>>, 1> slices;
-  for (std::uint64_t first = blocks.first; first < blocks.get_end(); first += slice_block_count) {
-    const BlockRange slice = blocks.intersect({first, slice_block_count});
-    slices.emplace_back(slice, admission_.acquire_read_permit(slice.get_size_bytes(), now));
+  if (read.is_ready()) {
+    return read;
   }
-  SliceReads reads;
-  for (auto& [slice, grant] : slices) {
-    ReadWindow::Permit permit = co_await grant;
-    reads.push_back(read_with_permit(limit_to_blocks(range, slice), std::move(permit)));
+  if (!is_local) {
+    permit.mark_remote();
   }
-  co_return co_await join_slices(std::move(reads));
+  return hold_permit(std::move(read), std::move(permit));
 }
 
 // A small hit completes without a coroutine frame.

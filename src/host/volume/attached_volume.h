@@ -91,8 +91,6 @@ class AttachedVolume final : public BlockVolume {
   Future<Result<BufferList>> read_blocks(ByteRange range);
   Future<Result<BufferList>> forward_in_slices(ByteRange range);
   Future<Result<BufferList>> read_within_share(ByteRange range, TimePoint now);
-  Future<Result<BufferList>> read_in_slices(ByteRange range, std::uint64_t slice_block_count,
-                                            TimePoint now);
   Future<Result<BufferList>> read_partial_block(BlockRange range);
   bool predict_image_miss(std::uint64_t size_bytes);
   Future<Result<BufferList>> read_with_permit(ByteRange range, ReadWindow::Permit permit);

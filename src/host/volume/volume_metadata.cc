@@ -6,6 +6,7 @@
 
 #include "host/migration/migration_link.h"
 #include "metadata/lease/migration_transitions.h"
+#include "metadata/transfer.h"
 
 namespace twinblk {
 namespace {
@@ -28,7 +29,7 @@ std::uint64_t VolumeMetadata::get_local_export_id() const {
 }
 
 VolumeRate VolumeMetadata::get_rate() const {
-  return {record_.paid_iops(), record_.weight(), record_.limit_iops()};
+  return {get_reserved_iops(record_), record_.weight(), record_.limit_iops()};
 }
 
 void VolumeMetadata::apply_record(const proto::VolumeRecord& record) {

@@ -1,6 +1,7 @@
 #include "manager/nodes/host_capacity.h"
 
 #include "metadata/lease/migration_transitions.h"
+#include "metadata/transfer.h"
 
 namespace twinblk {
 
@@ -22,7 +23,7 @@ std::uint64_t sum_attached_paid_iops(const MetadataCache& cache, const std::stri
   for (const std::uint64_t volume_id : cache.get_host_volume_ids(host)) {
     const proto::VolumeRecord& volume = *cache.find_volume(volume_id);
     if (volume_id != excluded_id && uses_host_capacity(volume, host)) {
-      paid_iops += volume.paid_iops();
+      paid_iops += get_reserved_iops(volume);
     }
   }
   return paid_iops;

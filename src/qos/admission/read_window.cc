@@ -3,12 +3,16 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/paid_io.h"
+
 namespace twinblk {
 namespace {
 
 // A small read's cost is mostly that of the request. With 8 KiB, too few are in flight to be served
 // in batches, and a saturated CPU delivers under 90% of its peak.
 constexpr std::uint64_t kMinCostBytes = 5 * kKiB;
+// For each paid I/O of a remote read. The smallest window then holds 51 of them.
+constexpr std::uint64_t kRemoteCostBytes = kMinCostBytes / 2;
 
 }  // namespace
 
@@ -20,16 +24,33 @@ ReadWindow::Permit::Permit(ReadWindow& window, std::uint64_t cost_bytes)
 
 ReadWindow::Permit::~Permit() {
   if (is_linked()) {
-    window_->released_bytes_ += cost_bytes_;
-    if (!window_->release_.is_pending()) {
-      window_->release_ = window_->release_after_turn();
-    }
+    window_->remote_bytes_ -= remote_cost_bytes_;
+    window_->release_bytes(cost_bytes_);
   }
+}
+
+void ReadWindow::Permit::mark_remote() {
+  remote_cost_bytes_ = count_paid_ios(cost_bytes_) * kRemoteCostBytes;
+  window_->remote_bytes_ += remote_cost_bytes_;
+  window_->release_bytes(std::exchange(cost_bytes_, 0));
+}
+
+void ReadWindow::release_bytes(std::uint64_t cost_bytes) {
+  released_bytes_ += cost_bytes;
+  if ((cost_bytes > 0 || !waiters_.empty()) && !release_.is_pending()) {
+    release_ = release_after_turn();
+  }
+}
+
+std::optional<TimePoint> ReadWindow::find_delay(std::uint64_t cost_bytes, TimePoint now) {
+  const auto time = share_.find_delay(cost_bytes, /*is_write=*/false, used_bytes_, now);
+  // Whether this read is remote is known only once it has started.
+  return time ? time : share_.find_delay(/*size_bytes=*/0, /*is_write=*/false, remote_bytes_, now);
 }
 
 Future<ReadWindow::Permit> ReadWindow::acquire_permit(std::uint64_t size_bytes, TimePoint now) {
   const std::uint64_t cost_bytes = std::max(size_bytes, kMinCostBytes);
-  if (waiters_.empty() && !share_.find_delay(cost_bytes, /*is_write=*/false, used_bytes_, now)) {
+  if (waiters_.empty() && !find_delay(cost_bytes, now)) {
     share_.clear_delay(/*is_write=*/false);
     share_.record_admission(cost_bytes, now);
     return Future<Permit>::make_ready(Permit(*this, cost_bytes));
@@ -48,8 +69,7 @@ std::optional<TimePoint> ReadWindow::grant_permits() {
       continue;
     }
     const TimePoint now = loop_.get_time();
-    if (const auto time =
-            share_.find_delay(waiter.cost_bytes, /*is_write=*/false, used_bytes_, now)) {
+    if (const auto time = find_delay(waiter.cost_bytes, now)) {
       return time;
     }
     share_.record_admission(waiter.cost_bytes, now);
@@ -65,11 +85,11 @@ Future<> ReadWindow::grant_permits_later() {
 }
 
 Future<> ReadWindow::release_after_turn() {
-  while (released_bytes_ > 0) {
+  do {
     co_await loop_.yield_to_small_requests();
     used_bytes_ -= std::exchange(released_bytes_, 0);
     grant_permits();
-  }
+  } while (released_bytes_ > 0);
 }
 
 }  // namespace twinblk

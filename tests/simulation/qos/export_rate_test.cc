@@ -14,13 +14,17 @@ struct ExportOutcome {
   double worst_tenant_window = 0;
 };
 
-ExportOutcome measure_export(Bottleneck bottleneck, double reservation_fraction, GuestLoad load) {
+OverloadOptions make_options(Bottleneck bottleneck, double reservation_fraction) {
+  return {.bottleneck = bottleneck,
+          .small_count = 0,
+          .large_load = {.write_fraction = 0, .queue_depth = 64},
+          .reservation_fraction = reservation_fraction};
+}
+
+ExportOutcome measure_export(Bottleneck bottleneck, double reservation_fraction, GuestLoad load,
+                             std::uint64_t seed = get_test_seed()) {
   spdlog::set_level(spdlog::level::off);
-  OverloadScenario scenario(get_test_seed(),
-                            {.bottleneck = bottleneck,
-                             .small_count = 0,
-                             .large_load = {.write_fraction = 0, .queue_depth = 64},
-                             .reservation_fraction = reservation_fraction});
+  OverloadScenario scenario(seed, make_options(bottleneck, reservation_fraction));
   LoadedVolume* snapshot =
       &scenario.add_snapshot_export("host0", *scenario.get_large_volumes().front());
   snapshot->load = {.write_fraction = 0, .queue_depth = 1};
@@ -41,12 +45,59 @@ TEST(ExportOverloadTest, TenantsKeepTheirPaidRatesOnASaturatedHost) {
   EXPECT_GT(outcome.export_iops, 0);
 }
 
+TEST(ExportOverloadTest, TenantsKeepTheirPaidRatesBesideLargeReadsOfAnExport) {
+  const ExportOutcome outcome = measure_export(
+      Bottleneck::kHostCpu, 0.7,
+      {.request_bytes = 256 * kKiB, .write_fraction = 0, .queue_depth = 256}, get_test_seed() + 1);
+  expect_at_least("worst_tenant_window", outcome.worst_tenant_window, 0.9);
+  expect_at_least("export_iops", outcome.export_iops, 100);
+}
+
+TEST(ExportOverloadTest, TenantsKeepTheirPaidRatesWhenADeepReaderStarts) {
+  spdlog::set_level(spdlog::level::off);
+  OverloadScenario scenario(get_test_seed(), make_options(Bottleneck::kHostCpu, 0.7));
+  LoadedVolume& reader = scenario.add_volume("host0", 128 * kMiB, 100);
+  scenario.destage_volume(reader);
+  scenario.set_paid_iops(reader, 1, /*weight=*/1000);
+  scenario.set_overloaded(true);
+  scenario.run_for(1s);
+  reader.load = {.write_fraction = 0, .queue_depth = 2048};
+  expect_at_least("worst_tenant_window",
+                  find_worst_window(scenario.get_large_volumes(), scenario.run_for(3s)), 0.9);
+}
+
+TEST(ExportOverloadTest, ManyExportsTakeNoPaidRateThatFits) {
+  spdlog::set_level(spdlog::level::off);
+  LoadScenario scenario(get_test_seed(), {.storage_count = 3,
+                                          .cache_size_bytes = 16 * kMiB,
+                                          .storage_size_bytes = 4 * kGiB,
+                                          .storage_device = {.is_zero_elided = true},
+                                          .stripes = kProductionStripes});
+  LoadedVolume* tenant = &scenario.add_volume("host1", 128 * kMiB, 2700);
+  scenario.destage_volume(*tenant);
+  std::vector<LoadedVolume*> exports(8);
+  for (LoadedVolume*& snapshot : exports) {
+    snapshot = &scenario.add_snapshot_export("host0", scenario.add_volume("host2", 8 * kMiB, 1));
+  }
+  for (SimulatedNode* node : scenario.get_cluster().list_nodes(NodeType::kStorage)) {
+    node->devices.front()->get_options().service_time = 1ms;
+  }
+  tenant->load = {.request_bytes = 16 * kKiB, .write_fraction = 0, .queue_depth = 128};
+  for (LoadedVolume* snapshot : exports) {
+    snapshot->load = {.request_bytes = 64 * kKiB, .write_fraction = 0, .queue_depth = 4};
+  }
+  scenario.run_for(2s);
+  const TimeInterval interval = scenario.run_for(4s);
+  expect_at_least("worst_tenant_window", find_worst_window({&tenant, 1}, interval), 0.9);
+  expect_at_least("export_iops", compute_goodput(exports, interval), 100);
+}
+
 TEST(ExportOverloadTest, ExportProgressesOnOversubscribedDrives) {
   const ExportOutcome outcome =
       measure_export(Bottleneck::kBackend, 1.4,
                      {.request_bytes = 64 * kKiB, .write_fraction = 0, .queue_depth = 256});
   // A backup of 50 GB then takes nine hours.
-  expect_at_least("export_iops", outcome.export_iops, 100, ExpectedFailure{.regression_limit = 1});
+  expect_at_least("export_iops", outcome.export_iops, 100);
   expect_at_least("worst_tenant_window", outcome.worst_tenant_window, 0.4);
 }
 

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "host/host_options.h"
+#include "metadata/transfer.h"
 #include "support/cluster/scripted_fixture.h"
 
 namespace twinblk {
@@ -70,6 +72,32 @@ TEST_F(RateReportTest, BackendCapacityIsThatOfTheSaturatedDevices) {
   write_for(10s);
   EXPECT_NEAR(static_cast<double>(run_operation(cluster->get_status())->backend_capacity_iops()),
               3000, 600);
+}
+
+TEST_F(RateReportTest, RestoreReservesLittleOfItsRelayHost) {
+  options.adjust_host_options = [](HostOptions& host) { host.shard.max_paid_iops = 50'000; };
+  start_cluster();
+  admin::v1::CreateVolumeRequest creation;
+  creation.set_name(fmt::format("{}{:032}", kStagingNamePrefix, 1));
+  creation.set_size_bytes(kMiB);
+  creation.set_paid_iops(50'000);
+  const auto staging =
+      run_operation(cluster->call_manager(&Manager::create_volume, creation, kTimeout));
+  ASSERT_OK(staging.get_status());
+  admin::v1::OpenTransferRequest transfer;
+  transfer.set_name(creation.name());
+  transfer.set_id(staging->id());
+  transfer.set_host(owner->name);
+  const auto opened =
+      run_operation(cluster->call_manager(&Manager::open_transfer, transfer, kTimeout));
+  ASSERT_OK(opened.get_status());
+
+  admin::v1::UpdateVolumeRequest update;
+  update.set_name(kVolumeName);
+  update.set_paid_iops(50'000 - kTransferIops);
+  const auto updated =
+      run_operation(cluster->call_manager(&Manager::update_volume, update, kTimeout));
+  ASSERT_OK(updated.get_status());
 }
 
 }  // namespace
