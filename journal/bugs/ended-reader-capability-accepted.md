@@ -15,5 +15,9 @@ b4f00dad sent all exports with every poll, and did not cover clones.
 **Tests.** `I23CapabilityOfAnEndedExportIsRefusedAfterAStorageNodeRestarts` and `I23CapabilityOfADeletedCloneIsRefusedAfterAStorageNodeRestarts`
 failed before.
 
-**Cost and limit.** About 10 bytes for each volume in each storage shard, and three fields. While a restore is unproven or a record is
-unreadable, the list does not advance, because a running clone may lack its record. A server that restarts then behaves as before.
+**Cost.** About 10 bytes for each volume in each storage shard, and four fields.
+
+**Second fix.** At first the list did not advance while a restore was unproven or a record was unreadable, because a running clone may lack its
+record, and a server that restarted then accepted ended capabilities. Now it always advances. It lists an unreadable volume by the id in its key,
+and an unreadable export by a hash of its key, which the capability has too. A volume that a refusal does not list loses its ancestors, as the listed
+ones lose their service. The three `I23CapabilityOfADeletedCloneIsRefusedWhile*` tests failed before.

@@ -13,5 +13,5 @@ A larger margin in the check was no option, because a storage node does not know
 
 **Cost.** A converted image is stored in runs of 64 to 256 KiB, so its map is larger. The check still omits dirty data.
 
-**Test.** `ImageLayoutTest` checks the order, and the upgrade tests convert a small image. Only the tester's script,
+**Test.** `ConversionTest.ImageIsCopiedOneChunkAfterAnother` checks the order in which the holder reads. Only the tester's script,
 which needs a released binary, fills the drives.

@@ -1,20 +1,22 @@
-# Open: a revoked administrator can restore the metadata
+# A restore forgot revocations
 
-Found by an independent tester (a model), whose part was the review of the fixes. The script is
-`revoked_admin_restores_metadata.py`. It takes a manager that was down during the revocation, and an etcd that has then
-lost it.
+Two independent testers (models) found these: `revoked_admin_restores_metadata.py` in a review of the fixes, and
+`refusal_forgets_revocations.py` in the operator's tools. The third was known from the documents.
 
-## Cause
+| Symptom | Cause | Fix |
+|---|---|---|
+| A revoked administrator restored the metadata through a manager that was down during the revocation | The call was checked against that manager's stored list | While etcd needs a restore, shard 0 of each node sends the newer of its stored list and its replica's, with each report and after each refused request. The restore checks its callers before it writes a plan, and drops the backup of a revoked one |
+| A refusal reinstated every name that was revoked since the backup | The backup's record got a new revision, and replaced the nodes' lists | A refusal adds the newest list that the manager or a node has |
+| A restarted node served with its stored list until its first poll | The poll ran beside the start | The response to its registration has the list |
 
-That manager's stored list is older than the revocation, and only the hosts and storage nodes have the newer one. A
-restore must be possible in that state, so the call is checked against the stored list.
+**Wrong guess.** The list seemed to need a manager's signature, since one node could lock out every administrator. But a
+restore already takes every key from one node's replica, and the lists count only while a restore is needed.
 
-## Fix
+A check once a second, as for other calls, was rejected: a report can arrive just before the plan is written.
 
-None. The manager would have to get the list from the nodes before it accepts a restore, and to trust it only with a
-manager's signature, since one node could otherwise lock out every administrator.
+**Cost.** Up to 700 kB in each of those requests, at the limit of 10,000 names. A name that was reinstated since the
+backup stays revoked until the lift. If every node that knows of a revocation is silent, `--lost-node` gives it up.
 
-## Test
-
-`test_manager_that_missed_a_revocation_refuses_the_name_on_an_emptied_etcd` is an expected failure. It requires that the
-name is refused after the restore.
+**Tests.** `test_manager_that_missed_a_revocation_refuses_the_name_on_an_emptied_etcd`,
+`test_refusal_keeps_a_revocation_that_one_node_has_stored` and
+`ControlServiceTest.RegistrationDeliversTheRevocationsThatTheNodeHasMissed`.

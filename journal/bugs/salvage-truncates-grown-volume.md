@@ -9,8 +9,12 @@ the legacy layer of an unverified volume to the recorded size, and a lift kept t
 **Fix.** For an unverified source, the salvage reads the map and ends the copy at the last written block, if that is
 beyond the recorded size. The legacy layer of such a volume reaches to its last chunk with data.
 
-Growing the source's record was rejected, because a lift keeps the larger size. Unwritten blocks at the real end remain
-unknown, so the guide says to grow the copy.
+Growing the source's record was rejected, because a lift keeps the larger size. Unwritten blocks at the real end remained
+unknown, and a file system that had grown would not mount. So each commit of the guest's writes now stores the size in the root.
+
+**What remains.** In two runs a volume is destaged, the metadata is backed up, and etcd and the state directories are destroyed. Only in the
+first, the volume grew before that. No commit followed, so the survivors have identical bytes. The copy has the size of its last commit.
+`RefusalLimitsTest.SalvagedCopyHasTheGrowthAfterTheLastCommit` is the expected failure.
 
 **Test.** `JournalLossTest.SalvageIncludesTheBlocksBeyondTheSizeInTheBackup`. The legacy layer's part has no test, since
 no archived volume grew after its backup.

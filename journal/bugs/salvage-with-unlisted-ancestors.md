@@ -14,4 +14,5 @@ Hidden records for those ancestors were rejected, since their collection would d
 Once reads of a root were checked against the record's anchor, the salvage waited for ever for those records; an
 unlisted volume now has no anchor.
 
-**Test.** `UnlistedAncestorTest`.
+**Test.** `UnlistedAncestorTest`. `--abandon-refusals` then freed such an ancestor's chunks (`abandon_destroys_salvaged_clone`), which
+`ConversionTest.AbandonedRefusalKeepsTheUnlistedAncestorsOfAVolume` covers.

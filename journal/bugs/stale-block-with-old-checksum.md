@@ -23,4 +23,8 @@ unreadable, since nothing shows which copy is right. It is served once two copie
 device, and on each one that was rebuilt from it. If only those remain, or two of them answer while the third node is down, the first
 history needs an error and the second an answer. The guarantees state that as an assumption.
 
+The second half is the weaker one. There the third node exists, and the conversion could wait for it. But in a third run that node is destroyed
+at that moment, after "A was written twice". The running machines cannot tell it from the first, and must serve, since they have lost one machine.
+
 **Tests.** `FrozenChunksTest.LostWriteOfFirstReleaseIsDetected` and `WeakBlockTest`.
+`LostWriteOfFirstReleaseIsDetectedWithoutItsOnlyHolder` is the expected failure.

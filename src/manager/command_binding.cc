@@ -118,12 +118,16 @@ Future<Result<Transaction>> check_tombstones(Operation& operation, std::string k
   co_return transaction;
 }
 
-void mark_deleted_name(const ManagerContext& context, const std::string& key,
-                       Transaction& transaction) {
+void mark_update(const ManagerContext& context, std::string update_key, Transaction& transaction) {
   if (const MetadataHistory& history = context.store.get_history();
       history.generation.is_unverified()) {
-    transaction.mutations.push_back({make_deleted_name_key(key), std::to_string(history.revision)});
+    transaction.mutations.push_back({std::move(update_key), std::to_string(history.revision)});
   }
+}
+
+void mark_deleted_name(const ManagerContext& context, const std::string& key,
+                       Transaction& transaction) {
+  mark_update(context, make_deleted_name_key(key), transaction);
 }
 
 Future<Status> validate_absence(ManagerContext& context, std::string key) {

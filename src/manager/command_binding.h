@@ -24,6 +24,9 @@ Future<Result<Revision>> commit_deletion(ManagerContext& context, std::string ke
 // check valid.
 Future<Result<Transaction>> check_tombstones(Operation& operation, std::string key);
 
+// In an unverified generation, makes `transaction` write `update_key`, so that a lift keeps the
+// command's effect (I22).
+void mark_update(const ManagerContext& context, std::string update_key, Transaction& transaction);
 // In an unverified generation, makes `transaction` keep every lift from using the name `key` (I22).
 void mark_deleted_name(const ManagerContext& context, const std::string& key,
                        Transaction& transaction);

@@ -67,18 +67,18 @@ class ActiveManager final : public Manager {
       : context_(loop, network, store, options.node_name),
         registry_(context_),
         control_service_(context_, registry_),
-        restorer_(context_),
+        restorer_(context_, options.revocations),
         own_client_(loop, context_.rpc_client, {{options.node_name, options.advertised_address}}),
         rpc_server_(std::in_place, loop),
         placement_(stripe::start_group_controller(
             context_.loop, context_.store, context_.rpc_client, *rpc_server_,
             [this] { return make_inventory(context_.cache); }, options.placement)),
         services_{context_, *placement_, options.get_unix_time_ms},
-        has_stored_revocations_(options.has_stored_revocations) {
+        has_stored_revocations_(options.revocations->has_record()) {
     context_.cache.set_revocation_observer(
-        [this, observer = options.on_revocations](proto::RevocationRecord record) {
-          record.set_cluster_id(context_.store.get_history().generation.cluster_id());
-          observer(std::move(record));
+        [this, store = options.revocations](proto::RevocationRecord record) {
+          record.set_cluster_id(get_effective_cluster_id(context_.store.get_history().generation));
+          store->update_record(record);
         });
     if (options.master_key_source) {
       context_.master_keys =
@@ -295,9 +295,9 @@ class ActiveManager final : public Manager {
       api::BackupMetadataRequest /*request*/, Duration timeout) override {
     return limit_duration(context_.loop, timeout, restorer_.back_up_metadata());
   }
-  Future<Result<api::RestoreMetadataResponse>> restore_metadata(api::RestoreMetadataRequest request,
-                                                                Duration timeout) override {
-    return restorer_.restore_metadata(std::move(request), timeout);
+  Future<Result<api::RestoreMetadataResponse>> restore_metadata_for_caller(
+      PeerIdentity caller, api::RestoreMetadataRequest request, Duration timeout) override {
+    return restorer_.restore_metadata(std::move(caller), std::move(request), timeout);
   }
 
  private:

@@ -13,6 +13,7 @@
 #include "manager/keys/master_key_source.h"
 #include "manager/placement/controller_options.h"
 #include "metadata/metadata_store.h"
+#include "metadata/revocations.h"
 #include "proto/admin.pb.h"
 #include "proto/admin_backup.pb.h"
 #include "proto/security.pb.h"
@@ -31,11 +32,10 @@ struct ManagerOptions {
   bool has_metadata_replicas = true;
   // Null only in tests, whose volumes are then not encrypted.
   std::shared_ptr<MasterKeySource> master_key_source;
-  // The wall clock, for times that are displayed. The default keeps simulations deterministic.
+  // The wall clock, for schedules and displayed times. The default keeps simulations deterministic.
   std::function<std::int64_t()> get_unix_time_ms = [] { return 1; };
-  // Called whenever the record is loaded, also if it is absent or older than an earlier one.
-  std::function<void(proto::RevocationRecord)> on_revocations = [](const auto&) {};
-  bool has_stored_revocations = false;  // The process has applied those of its previous run.
+  // It may have the record of the process's previous run.
+  std::shared_ptr<RevocationStore> revocations = std::make_shared<RevocationStore>();
 };
 
 // A stateless manager: it answers the nodes' control messages and performs the operator's commands.
@@ -49,8 +49,8 @@ class Manager {
  public:
   virtual ~Manager() = default;
 
-  // Completes once on_revocations has received every revocation that preceded the call. With
-  // `accepts_stale`, any earlier record suffices, so that queries work without etcd.
+  // Completes once ManagerOptions::revocations has received every revocation that preceded the
+  // call. With `accepts_stale`, any earlier record suffices, so that queries work without etcd.
   virtual Future<Status> synchronize_revocations(bool accepts_stale, Duration timeout) = 0;
 
   virtual Future<Result<admin::v1::CommandBinding>> bind_command(
@@ -139,8 +139,13 @@ class Manager {
                                                         Duration timeout) = 0;
   virtual Future<Result<admin::v1::BackupMetadataResponse>> back_up_metadata(
       admin::v1::BackupMetadataRequest request, Duration timeout) = 0;
-  virtual Future<Result<admin::v1::RestoreMetadataResponse>> restore_metadata(
-      admin::v1::RestoreMetadataRequest request, Duration timeout) = 0;
+  // Fails with kPermissionDenied if the nodes' reports show that `caller` is revoked.
+  virtual Future<Result<admin::v1::RestoreMetadataResponse>> restore_metadata_for_caller(
+      PeerIdentity caller, admin::v1::RestoreMetadataRequest request, Duration timeout) = 0;
+  Future<Result<admin::v1::RestoreMetadataResponse>> restore_metadata(
+      admin::v1::RestoreMetadataRequest request, Duration timeout) {
+    return restore_metadata_for_caller({}, std::move(request), timeout);
+  }
   // Takes at most a few seconds, and also answers while the metadata store is unavailable.
   virtual Future<Result<admin::v1::Revocations>> update_revocation(
       admin::v1::UpdateRevocationRequest request, Duration timeout) = 0;

@@ -31,6 +31,8 @@ struct AdminServices {
   VolumeIdAllocator id_allocator{context.loop, context.records};
   PagedSurvey list_survey;
   TaskSet notifications;
+  // By the key of each snapshot schedule whose latest run on this manager has failed.
+  std::map<std::string, std::string> schedule_failures;
 };
 
 // Writing this key ends the binding of the command, and those of the few others that share it.

@@ -8,6 +8,7 @@
 
 #include "base/backoff.h"
 #include "base/probe.h"
+#include "metadata/revocations.h"
 
 namespace twinblk {
 namespace {
@@ -32,6 +33,8 @@ proto::RegisterShardRequest make_registration(const ShardOptions& shard, proto::
   request.set_shard_index(shard.shard_index);
   request.set_shard_count(shard.shard_count);
   request.set_metrics_url(shard.metrics_url);
+  request.set_revocation_revision(shard.revocations != nullptr ? shard.revocations->get_revision()
+                                                               : 0);
   request.mutable_machine()->set_machine_id(shard.machine_id);
   request.mutable_machine()->set_boot_id(shard.boot_id);
   request.mutable_machine()->mutable_earlier_boot_ids()->Assign(shard.earlier_boot_ids.begin(),
@@ -127,6 +130,9 @@ Future<Result<proto::RegisterShardResponse>> ManagerClient::register_shard(
     ShardOptions shard, proto::NodeRole role, std::uint64_t format_id,
     std::uint64_t high_water_mark) {
   proto::RegisterShardRequest request = make_registration(shard, role, format_id, high_water_mark);
+  if (journal_ != nullptr) {
+    *request.mutable_stored_objects() = journal_->describe_stored_objects();
+  }
   Duration timeout = kRegistrationTimeout;
   Backoff backoff(kInitialBackoff, kMaxBackoff);
   std::uint64_t failure_count = 0;
@@ -134,6 +140,9 @@ Future<Result<proto::RegisterShardResponse>> ManagerClient::register_shard(
     Result<proto::RegisterShardResponse> response =
         co_await call<proto::RegisterShardResponse>(request, timeout);
     if (response.is_ok()) {
+      if (response->has_revocations() && shard.revocations != nullptr) {
+        shard.revocations->update_record(response->revocations());
+      }
       if (!response->has_replaced_incarnation()) {
         if (response->node().is_removed()) {
           spdlog::error(

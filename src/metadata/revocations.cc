@@ -7,7 +7,36 @@ namespace {
 
 using Entry = proto::RevocationRecord::Entry;
 
+// An emptied etcd has another cluster id too, but no record.
+bool is_superseded(const proto::RevocationRecord& known, const proto::RevocationRecord& record) {
+  return record.revision() > known.revision() ||
+         (record.revision() != 0 && record.cluster_id() != known.cluster_id());
+}
+
 }  // namespace
+
+void RevocationStore::update_record(const proto::RevocationRecord& record) {
+  const std::lock_guard lock(mutex_);
+  if (!record_ || is_superseded(*record_, record)) {
+    record_ = record;
+    observer_(record);
+  }
+}
+
+bool RevocationStore::has_record() const {
+  const std::lock_guard lock(mutex_);
+  return record_.has_value();
+}
+
+proto::RevocationRecord RevocationStore::get_record() const {
+  const std::lock_guard lock(mutex_);
+  return record_.value_or(proto::RevocationRecord());
+}
+
+std::int64_t RevocationStore::get_revision() const {
+  const std::lock_guard lock(mutex_);
+  return record_ ? record_->revision() : 0;
+}
 
 std::set<std::string> list_revoked_names(const proto::RevocationRecord& record) {
   std::set<std::string> names;

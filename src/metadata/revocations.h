@@ -1,5 +1,8 @@
 #pragma once
 
+#include <functional>
+#include <mutex>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -8,6 +11,30 @@
 namespace twinblk {
 
 inline constexpr const char* kRevocationsKey = "revocations";
+
+// The newest revocations that a process knows of, also if etcd has lost them. It is thread-safe.
+class RevocationStore {
+ public:
+  using Observer = std::function<void(const proto::RevocationRecord&)>;
+
+  // `observer` receives each record that replaces `record`.
+  explicit RevocationStore(
+      std::optional<proto::RevocationRecord> record = std::nullopt,
+      Observer observer = [](const auto&) {})
+      : record_(std::move(record)), observer_(std::move(observer)) {}
+
+  // Ignores a record that does not supersede the present one.
+  void update_record(const proto::RevocationRecord& record);
+  bool has_record() const;
+  // These return an empty record and zero without one.
+  proto::RevocationRecord get_record() const;
+  std::int64_t get_revision() const;
+
+ private:
+  mutable std::mutex mutex_;
+  std::optional<proto::RevocationRecord> record_;
+  Observer observer_;
+};
 
 std::set<std::string> list_revoked_names(const proto::RevocationRecord& record);
 

@@ -10,6 +10,7 @@ namespace twinblk {
 
 class ClusterBinding;
 class JournalFile;
+class RevocationStore;
 
 // The identity and addresses of one shard of a host or storage node.
 struct ShardOptions {
@@ -30,6 +31,8 @@ struct ShardOptions {
   std::uint64_t max_paid_iops = 0;
   JournalFile* journal_file = nullptr;        // See NodeJournal. It outlives the shard.
   ClusterBinding* cluster_binding = nullptr;  // The same. Null for a device without a label.
+  // Null only in tests. It outlives the shard, and gets the current record before the shard serves.
+  RevocationStore* revocations = nullptr;
 };
 
 }  // namespace twinblk

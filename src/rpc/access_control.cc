@@ -75,7 +75,8 @@ Status AccessTable::add_capability(const PeerIdentity& peer,
 
 bool AccessTable::is_current(const DependentVersions::value_type& dependent) const {
   if (std::cmp_less_equal(dependent.second.revision, listed_revision_) &&
-      !listed_ids_.contains(dependent.first)) {
+      !listed_ids_.contains(dependent.first) &&
+      !listed_ids_.contains(dependent.second.unreadable_record_id)) {
     return false;
   }
   const auto object = objects_.find(dependent.first);
@@ -91,7 +92,8 @@ Status AccessTable::add_reader(const PeerIdentity& peer, const proto::SignedCapa
   for (const proto::Capability::Dependent& dependent : capability->dependents()) {
     Dependent& known = versions[dependent.object_id()];
     known = {std::max(known.version, dependent.version()),
-             std::max(known.revision, capability->version())};
+             std::max(known.revision, capability->version()),
+             std::max(known.unreadable_record_id, dependent.unreadable_record_id())};
   }
   absl::erase_if(versions, [this](const auto& dependent) { return !is_current(dependent); });
   return {};

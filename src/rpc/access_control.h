@@ -89,6 +89,7 @@ class AccessTable {
   struct Dependent {
     std::uint64_t version = 0;
     std::uint64_t revision = 0;  // Of etcd, at which it existed.
+    std::uint64_t unreadable_record_id = 0;
   };
   using DependentVersions = absl::flat_hash_map<std::uint64_t, Dependent>;  // By object id.
 

@@ -135,8 +135,7 @@ class ShardedNode {
 
   Future<> start_revocation_follower(UringEventLoop& loop, Network& network,
                                      std::uint32_t shard_index) const {
-    return shard_index == 0 ? follow_revocations(loop, network, config_.managers,
-                                                 config_.state_directory, revocation_revision_)
+    return shard_index == 0 ? follow_revocations(loop, network, config_.managers, *revocations_)
                             : Future<>();
   }
 
@@ -150,7 +149,8 @@ class ShardedNode {
             .advertised_address = config_.advertised_address.format_address(shard_index),
             .metrics_url = config_.format_metrics_url(),
             .managers = config_.managers,
-            .journal_file = &journal_file};
+            .journal_file = &journal_file,
+            .revocations = revocations_.get()};
   }
 
  private:
@@ -170,8 +170,7 @@ class ShardedNode {
   std::vector<NodeDevice> devices_;
   FileDescriptor state_lock_;
   std::uint64_t incarnation_ = 0;
-  std::int64_t revocation_revision_ =
-      load_revocations(config_.state_directory).value_or(proto::RevocationRecord()).revision();
+  std::shared_ptr<RevocationStore> revocations_ = load_revocations(config_.state_directory);
 };
 
 // Never completes, so that the calling coroutine keeps its objects alive until it is destroyed.
@@ -421,7 +420,6 @@ Future<Status> serve_manager(const ManagerConfig& config, MetricsServer& metrics
   CO_RETURN_IF_ERROR(network);
   const auto store = create_etcd_store(loop, {.members = config.etcd_members, .tls = node.tls});
   CO_RETURN_IF_ERROR(store);
-  const auto revocations = load_revocations(config.state_directory);
   const ManagerOptions options{
       .node_name = node.name,
       .rack = node.rack,
@@ -435,8 +433,7 @@ Future<Status> serve_manager(const ManagerConfig& config, MetricsServer& metrics
             return std::chrono::system_clock::now().time_since_epoch() /
                    std::chrono::milliseconds(1);
           },
-      .on_revocations = make_revocation_observer(config.state_directory, revocations),
-      .has_stored_revocations = revocations.has_value()};
+      .revocations = load_revocations(config.state_directory)};
   const auto manager = start_manager(loop, **network, **store, options);
   CO_RETURN_IF_ERROR(manager);
   const auto admin_server = start_admin_server(

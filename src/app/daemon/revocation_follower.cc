@@ -9,7 +9,6 @@
 #include "io/tls/peer_revocations.h"
 #include "io/whole_file.h"
 #include "metadata/manager_client.h"
-#include "metadata/revocations.h"
 
 namespace twinblk {
 namespace {
@@ -44,47 +43,30 @@ void apply_revocations(const std::filesystem::path& state_directory,
       std::bind_front(store_revocations, state_directory / kFileName, record, ++change_count));
 }
 
-// An emptied etcd has another cluster id too, but no record.
-bool is_superseded(const proto::RevocationRecord& known, const proto::RevocationRecord& record) {
-  return record.revision() > known.revision() ||
-         (record.revision() != 0 && record.cluster_id() != known.cluster_id());
-}
-
 }  // namespace
 
-std::optional<proto::RevocationRecord> load_revocations(
-    const std::filesystem::path& state_directory) {
+std::shared_ptr<RevocationStore> load_revocations(const std::filesystem::path& state_directory) {
   const Result<std::string> contents = read_whole_file(state_directory / kFileName);
-  proto::RevocationRecord record;
-  if (!contents.is_ok() || !record.ParseFromString(*contents)) {
-    return std::nullopt;
+  std::optional<proto::RevocationRecord> record(std::in_place);
+  if (contents.is_ok() && record->ParseFromString(*contents)) {
+    set_revoked_names(list_revoked_names(*record));
+  } else {
+    record.reset();
   }
-  set_revoked_names(list_revoked_names(record));
-  return record;
-}
-
-std::function<void(proto::RevocationRecord)> make_revocation_observer(
-    std::filesystem::path state_directory, std::optional<proto::RevocationRecord> stored) {
-  return [directory = std::move(state_directory),
-          known = std::move(stored)](proto::RevocationRecord record) mutable {
-    if (!known || is_superseded(*known, record)) {
-      known = std::move(record);
-      apply_revocations(directory, *known);
-    }
-  };
+  return std::make_shared<RevocationStore>(std::move(record),
+                                           std::bind_front(apply_revocations, state_directory));
 }
 
 Future<> follow_revocations(UringEventLoop& loop, Network& network, std::vector<Endpoint> managers,
-                            std::filesystem::path state_directory, std::int64_t revision) {
+                            RevocationStore& store) {
   RpcClient rpc_client(loop, network);
   ManagerClient client(loop, rpc_client, std::move(managers));
-  proto::GetRevocationsRequest request;
-  request.set_known_revision(revision);
   while (true) {
+    proto::GetRevocationsRequest request;
+    request.set_known_revision(store.get_revision());
     const auto record = co_await client.call<proto::RevocationRecord>(request, kPollTimeout);
-    if (record.is_ok() && record->revision() > request.known_revision()) {
-      request.set_known_revision(record->revision());
-      apply_revocations(state_directory, *record);
+    if (record.is_ok() && record->revision() != 0) {
+      store.update_record(*record);
     }
     co_await loop.sleep_for(kPollInterval);
   }

@@ -26,6 +26,20 @@ Map::Device get_bound_device(const Map::Shard& shard, const Map::Replica& replic
   return device;
 }
 
+// The node's name and the device's format_id of each in-sync replica.
+std::set<std::pair<std::string, std::uint64_t>> list_in_sync_devices(const Map& map,
+                                                                     const Map::Group& group) {
+  std::set<std::pair<std::string, std::uint64_t>> devices;
+  for (const Map::Replica& replica : group.replicas()) {
+    const Map::Shard& shard = map.shards(static_cast<int>(replica.shard_id()));
+    const std::uint64_t format_id = get_bound_device(shard, replica).format_id();
+    if (replica.state() == Map::Replica::IN_SYNC && format_id != 0) {
+      devices.emplace(shard.node_name(), format_id);
+    }
+  }
+  return devices;
+}
+
 // True if the map binds a replica with every completed write to the store, at most at its sequence.
 bool is_bound_to_store(const Map& map, const Map::Group& group, const std::string& node_name,
                        const Inventory::Store& store) {
@@ -94,6 +108,7 @@ Record create_freeze_record(const Map& map, bool is_restored) {
   for (const Map::Group& group : map.groups()) {
     Record::Group& added = *record.add_groups();
     added.set_is_unverified(is_restored || group.is_unverified());
+    added.set_awaits_listed_device(added.is_unverified());
     added.set_first_intact_volume_id(group.first_intact_volume_id());
   }
   return record;
@@ -111,11 +126,29 @@ std::set<std::string> list_in_sync_nodes(const Map& map) {
   return names;
 }
 
+std::set<std::string> list_nodes_of_awaited_devices(const Map& map, const Record& record) {
+  std::set<std::string> names;
+  for (int index = 0; index < std::min(map.groups_size(), record.groups_size()); ++index) {
+    if (record.groups(index).awaits_listed_device()) {
+      for (const auto& [node_name, format_id] : list_in_sync_devices(map, map.groups(index))) {
+        names.insert(node_name);
+      }
+    }
+  }
+  return names;
+}
+
 void add_inventory(const Map& map, int source_index, const Inventory& inventory, Record& record) {
   record.mutable_sources(source_index)->set_inventory_digest(inventory.digest());
   const std::string& node_name = record.sources(source_index).node_name();
   const int group_count = std::min(map.groups_size(), record.groups_size());
   for (const Inventory::Store& store : inventory.stores()) {
+    for (int index = 0; index < group_count; ++index) {
+      if (record.groups(index).awaits_listed_device() &&
+          list_in_sync_devices(map, map.groups(index)).contains({node_name, store.format_id()})) {
+        record.mutable_groups(index)->clear_awaits_listed_device();
+      }
+    }
     for (const Inventory::Group& replica : store.groups()) {
       if (store.map_id() != record.map_id() ||
           std::cmp_greater_equal(replica.index(), group_count)) {

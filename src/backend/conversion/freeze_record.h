@@ -26,6 +26,10 @@ proto::FreezeRecord create_freeze_record(const proto::ChunkPlacement& map, bool 
 // The nodes of the in-sync replicas.
 std::set<std::string> list_in_sync_nodes(const proto::ChunkPlacement& map);
 
+// The nodes of the in-sync replicas of each group with awaits_listed_device.
+std::set<std::string> list_nodes_of_awaited_devices(const proto::ChunkPlacement& map,
+                                                    const proto::FreezeRecord& record);
+
 // Adds the replicas in the full inventory of record.sources(source_index).
 void add_inventory(const proto::ChunkPlacement& map, int source_index,
                    const proto::FrozenInventory& inventory, proto::FreezeRecord& record);

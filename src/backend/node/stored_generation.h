@@ -1,13 +1,12 @@
 #pragma once
 
-#include <cstdint>
-
 #include "backend/api/drive_store.h"
+#include "proto/restore.pb.h"
 
 namespace twinblk::stripe {
 
-// The latest generation of the metadata that has left a volume id, an epoch or a group version on
-// the drive. A restore must begin a later one, also if the node has lost its journal (I22).
-std::uint64_t find_max_generation(const DriveStore& drive);
+// Raises origin.max_generation and origin.max_root_volume_id to what the drive shows. A restore
+// must go beyond both, also if the node has lost its journal (I22).
+void add_stored_maximums(const DriveStore& drive, proto::DeviceOrigin& origin);
 
 }  // namespace twinblk::stripe

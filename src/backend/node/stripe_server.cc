@@ -107,8 +107,7 @@ proto::DeviceOrigin RunningServer::describe_drives() const {
   origin.set_format_id(drives_.empty() ? 0 : to_integer(drives_.begin()->first));
   origin.set_map_id(frozen_chunks_.get_map_id());
   for (const auto& [drive_id, drive] : drives_) {
-    origin.set_max_generation(
-        std::max(origin.max_generation(), find_max_generation(drive.get_store())));
+    add_stored_maximums(drive.get_store(), origin);
   }
   return origin;
 }

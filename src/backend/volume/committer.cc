@@ -103,6 +103,7 @@ CommitState get_commit_state(const proto::Root& root) {
 Future<Result<CommitState>> commit_guest_blocks(VolumeContext& context, StripeBatch& batch,
                                                 Sequence destaged_sequence,
                                                 Sequence acknowledged_sequence,
+                                                std::uint64_t size_bytes,
                                                 const proto::RootChanges& changes) {
   const OverlayContents contents = co_await summarize_overlay(context.loop, context.sealed);
   if (batch.has_stripes_of_other_keys()) {
@@ -112,6 +113,7 @@ Future<Result<CommitState>> commit_guest_blocks(VolumeContext& context, StripeBa
     co_await batch.wait_for_writes();
     const Semaphore::Permit permit = co_await context.commit_mutex.acquire();
     proto::Root root = advance_sequences(context.root, destaged_sequence, acknowledged_sequence);
+    root.set_size_bytes(std::max(root.size_bytes(), size_bytes));
     const Result<CatalogPointer> catalog = prepare_changes(context, changes, root);
     CO_RETURN_IF_ERROR(catalog);
     if (context.sealed.is_empty() && !*catalog) {

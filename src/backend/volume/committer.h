@@ -13,6 +13,7 @@ namespace twinblk::stripe {
 Future<Result<CommitState>> commit_guest_blocks(VolumeContext& context, StripeBatch& batch,
                                                 Sequence destaged_sequence,
                                                 Sequence acknowledged_sequence,
+                                                std::uint64_t size_bytes,
                                                 const proto::RootChanges& changes);
 
 // These require a loaded map.

@@ -343,6 +343,9 @@ class OpenStripeVolume final : public StripeVolume {
   Future<Result<CommitState>> seal_and_commit(Sequence destaged_sequence,
                                               Sequence acknowledged_sequence,
                                               proto::RootChanges changes) {
+    // The size is no change of the catalog, and needs no commit record.
+    const std::uint64_t size_bytes = changes.size_bytes();
+    changes.clear_size_bytes();
     Result<Semaphore::Permit> changes_permit = Semaphore::Permit();
     {
       const Semaphore::Permit permit = co_await staging_mutex_.acquire();
@@ -368,7 +371,7 @@ class OpenStripeVolume final : public StripeVolume {
       co_await scheduler_.wait_for_commit_capacity(!context_.sealed.is_empty());
     }
     Result<CommitState> state = co_await commit_guest_blocks(
-        context_, *sealed_batch_, destaged_sequence, acknowledged_sequence, changes);
+        context_, *sealed_batch_, destaged_sequence, acknowledged_sequence, size_bytes, changes);
     if (state.is_ok()) {
       sealed_batch_.reset();
       context_.sealed = {};

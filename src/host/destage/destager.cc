@@ -237,6 +237,7 @@ Future<Result<RootState>> Destager::commit_with_snapshots(Sequence end) {
   const std::vector<std::uint64_t> snapshot_ids = pending.list_snapshot_ids(end);
   proto::RootChanges changes;
   changes.mutable_added_snapshot_ids()->Add(snapshot_ids.begin(), snapshot_ids.end());
+  changes.set_size_bytes(scope_.metadata.get_record().size_bytes());
   const Result<RootState> root =
       co_await volume_.commit_writes(index_.get_committed_sequence(), std::move(changes));
   CO_RETURN_IF_ERROR(root);

@@ -263,6 +263,7 @@ VolumeRegistry::Reply<proto::HostReport> VolumeRegistry::handle_request(
   Message<proto::HostReport> response;
   proto::HostReport& report = response.body;
   report.set_incarnation(context_.identity.incarnation());
+  report.set_replaces_draining_witnesses(true);
   if (const Status status = copy_service_.get_health_status(); !status.is_ok()) {
     report.set_device_error(std::string(status.get_message()));
   }

@@ -319,9 +319,18 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
   TWINBLK_ADMIN_METHOD(UpdateRevocation, Revocations, update_revocation)
   TWINBLK_ADMIN_METHOD(ListRevocations, Revocations, list_revocations)
   TWINBLK_ADMIN_METHOD(BackupMetadata, BackupMetadataResponse, back_up_metadata)
-  TWINBLK_ADMIN_METHOD(RestoreMetadata, RestoreMetadataResponse, restore_metadata)
   TWINBLK_ADMIN_METHOD(GetStatus, ClusterStatus, get_status)
 #undef TWINBLK_ADMIN_METHOD
+
+  UnaryReactor* RestoreMetadata(Context* context, const api::RestoreMetadataRequest* request,
+                                api::RestoreMetadataResponse* response) override {
+    const auto method = [caller = get_grpc_peer(*context)](
+                            Manager& manager, const api::RestoreMetadataRequest& restore,
+                            Duration timeout) {
+      return manager.restore_metadata_for_caller(caller, restore, timeout);
+    };
+    return dispatch_call(method, context, request, response);
+  }
 
   UnaryReactor* GetLiveness(Context* context, const api::GetLivenessRequest* request,
                             api::GetLivenessResponse* response) override {

@@ -93,8 +93,8 @@ class MockManager : public Manager {
   MOCK_METHOD(Future<Result<api::ClusterStatus>>, get_status, (api::GetStatusRequest, Duration));
   MOCK_METHOD(Future<Result<api::BackupMetadataResponse>>, back_up_metadata,
               (api::BackupMetadataRequest, Duration));
-  MOCK_METHOD(Future<Result<api::RestoreMetadataResponse>>, restore_metadata,
-              (api::RestoreMetadataRequest, Duration));
+  MOCK_METHOD(Future<Result<api::RestoreMetadataResponse>>, restore_metadata_for_caller,
+              (PeerIdentity, api::RestoreMetadataRequest, Duration));
 };
 
 Future<VolumeResult> echo_name(api::ShowVolumeRequest request, Duration /*timeout*/) {

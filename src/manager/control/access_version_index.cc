@@ -1,5 +1,8 @@
 #include "manager/control/access_version_index.h"
 
+#include <absl/strings/numbers.h>
+#include <xxhash.h>
+
 #include <algorithm>
 
 #include "manager/control/capability_issuer.h"
@@ -13,14 +16,30 @@ constexpr std::size_t kMaxRemovalCount = 65536;
 
 }  // namespace
 
+std::uint64_t make_unreadable_export_id(const std::string& key) {
+  return XXH3_64bits(key.data(), key.size()) | kExportIdFlag;
+}
+
+// An object whose record is unreadable stays listed, because its host keeps serving it.
 AccessVersionIndex::Entry AccessVersionIndex::decode_record(const KeyValue& record) {
+  if (!record.value) {
+    return {};
+  }
   if (record.key.starts_with(kVolumeKeyPrefix)) {
     if (const auto volume = parse_record<proto::VolumeRecord>(record); volume.is_ok()) {
       return {volume->id(), get_access_version(*volume), record.revision};
     }
+    if (std::uint64_t volume_id = 0;
+        absl::SimpleHexAtoi(record.key.substr(kVolumeKeyPrefix.size()), &volume_id)) {
+      return {volume_id, 0, record.revision};
+    }
   } else if (const bool has_ended = record.key.starts_with(kEndedExportKeyPrefix);
              has_ended || record.key.starts_with(kSnapshotExportKeyPrefix)) {
-    if (const auto stored = parse_record<proto::SnapshotExportRecord>(record); stored.is_ok()) {
+    const auto stored = parse_record<proto::SnapshotExportRecord>(record);
+    if (!stored.is_ok()) {
+      return {make_unreadable_export_id(record.key), 0, record.revision};
+    }
+    if (!stored->is_unverified()) {
       return {stored->id(), kActiveExportVersion + (has_ended ? 1 : 0), record.revision};
     }
   }
@@ -64,6 +83,7 @@ proto::AccessVersionList AccessVersionIndex::list_changes(const MetadataReplica&
   first_revision_ = is_new ? revision_ : first_revision_;
   proto::AccessVersionList list;
   list.set_revision(revision_);
+  list.set_reports_removals(true);
   if (known_revision < first_revision_ || known_revision == 0) {
     list.set_is_complete(true);
     known_revision = 0;

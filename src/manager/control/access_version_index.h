@@ -12,6 +12,9 @@
 
 namespace twinblk {
 
+// Stands for the snapshot export whose record has `key` while that record is unreadable.
+std::uint64_t make_unreadable_export_id(const std::string& key);
+
 // The current capability version of each volume and snapshot export, by the revision that set it.
 // A request then costs only as much as the leases that changed, and not the trims (I23).
 class AccessVersionIndex {

@@ -8,10 +8,10 @@
 #include "io/tls/peer_revocations.h"
 #include "manager/control/capability_issuer.h"
 #include "manager/control/lease_updater.h"
+#include "manager/control/stored_objects.h"
 #include "manager/conversion/converter.h"
 #include "manager/keys/root_keys.h"
 #include "manager/nodes/stop_registration.h"
-#include "manager/restore/metadata_completeness.h"
 #include "manager/snapshots/snapshot_exports.h"
 #include "metadata/lease/lease_transitions.h"
 #include "metadata/revocations.h"
@@ -132,19 +132,24 @@ proto::SyncHostResponse make_sync_response(MetadataCache& cache, const proto::No
   return response;
 }
 
+// The result is empty unless its revision is above `known_revision`.
+Result<proto::RevocationRecord> read_newer_revocations(const MetadataCache& cache,
+                                                       Revision known_revision) {
+  if (cache.get_entry_revision(kRevocationsKey) <= known_revision) {
+    return proto::RevocationRecord();
+  }
+  return parse_record<proto::RevocationRecord>(cache.get_entry(kRevocationsKey));
+}
+
 // It carries no position: a node accepts only a higher revision, which a restore gives to every
 // key.
 Future<Result<Message<proto::RevocationRecord>>> get_revocations(
     const MetadataCache* cache, const PeerIdentity& /*peer*/,
     Message<proto::GetRevocationsRequest> request) {
   CO_RETURN_IF_ERROR(cache->check_freshness());
-  Message<proto::RevocationRecord> response;
-  if (cache->get_entry_revision(kRevocationsKey) > request.body.known_revision()) {
-    auto record = parse_record<proto::RevocationRecord>(cache->get_entry(kRevocationsKey));
-    CO_RETURN_IF_ERROR(record);
-    response.body = *std::move(record);
-  }
-  co_return std::move(response);
+  auto record = read_newer_revocations(*cache, request.body.known_revision());
+  CO_RETURN_IF_ERROR(record);
+  co_return Message<proto::RevocationRecord>{.body = *std::move(record)};
 }
 
 }  // namespace
@@ -181,8 +186,16 @@ Future<Result<proto::RegisterShardResponse>> ControlService::register_shard(
                          "the request has role={}, but the certificate has role={}",
                          get_role_name(request.role()), peer.role);
   }
+  const Status status =
+      co_await verify_stored_objects(context_, peer.name, request.stored_objects());
+  CO_RETURN_IF_ERROR(status);
   for (int attempt = 1;; ++attempt) {
     Result<proto::RegisterShardResponse> response = co_await registry_.register_shard(request);
+    // An unreadable record, which `status` reports, must not keep every node from starting.
+    if (auto revocations = read_newer_revocations(context_.cache, request.revocation_revision());
+        response.is_ok() && revocations.is_ok() && revocations->revision() != 0) {
+      *response->mutable_revocations() = *std::move(revocations);
+    }
     if (response.get_status().get_code() != ErrorCode::kConflict ||
         attempt == kMaxRegistrationAttemptCount) {
       co_return std::move(response);
@@ -288,10 +301,7 @@ Future<Result<proto::ListSnapshotExportsResponse>> ControlService::list_snapshot
 Future<Result<proto::AccessVersionList>> ControlService::list_access_versions(
     const PeerIdentity& /*peer*/, proto::ListAccessVersionsRequest request) {
   CO_RETURN_IF_ERROR(context_.cache.check_freshness());
-  proto::AccessVersionList list =
-      access_versions_.list_changes(context_.store.get_replica(), request.known_revision());
-  list.set_reports_removals(require_complete_metadata(context_).is_ok());
-  co_return list;
+  co_return access_versions_.list_changes(context_.store.get_replica(), request.known_revision());
 }
 
 Future<Result<proto::GetVolumeKeysResponse>> ControlService::get_volume_keys(

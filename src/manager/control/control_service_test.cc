@@ -270,5 +270,20 @@ TEST_F(ControlServiceTest, ClientLeavesDeadManagerAtOnceAndPausedOneAfterTimeout
   }
 }
 
+TEST_F(ControlServiceTest, RegistrationDeliversTheRevocationsThatTheNodeHasMissed) {
+  auto revocation = make_named_request<api::UpdateRevocationRequest>("stolen");
+  revocation.set_is_revoked(true);
+  ASSERT_TRUE(wait_for(get_manager().update_revocation(revocation, kTestTimeout)).is_ok());
+  RevocationStore store;
+  ShardOptions options = hosts[0]->options;
+  options.revocations = &store;
+  const auto register_shard = [&] {
+    return wait_for(hosts[0]->client.register_shard(options, proto::NODE_ROLE_HOST, 1, 0));
+  };
+  EXPECT_TRUE(register_shard()->has_revocations());
+  EXPECT_THAT(list_revoked_names(store.get_record()), ::testing::ElementsAre("stolen"));
+  EXPECT_FALSE(register_shard()->has_revocations());
+}
+
 }  // namespace
 }  // namespace twinblk

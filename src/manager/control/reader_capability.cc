@@ -2,10 +2,13 @@
 
 #include <algorithm>
 
+#include "manager/control/access_version_index.h"
 #include "manager/control/capability_issuer.h"
 #include "manager/images/parent_chain.h"
 #include "manager/snapshots/snapshot_exports.h"
+#include "manager/snapshots/snapshot_records.h"
 #include "metadata/lease/migration_transitions.h"
+#include "metadata/snapshot_export.h"
 
 namespace twinblk {
 namespace {
@@ -46,6 +49,8 @@ std::vector<proto::Capability::Dependent> find_reader_dependents(const ManagerCo
       proto::Capability::Dependent& dependent = dependents.emplace_back();
       dependent.set_object_id(record.id());
       dependent.set_version(kActiveExportVersion);
+      dependent.set_unreadable_record_id(
+          make_unreadable_export_id(make_snapshot_export_key(host, get_export_name(record))));
     }
   }
   return dependents;

@@ -275,6 +275,13 @@ std::set<std::string> Converter::list_awaited_nodes(const Record& record) const 
       names.insert(node.name());
     }
   }
+  // An evicted replica would otherwise become the only complete one of an unverified group.
+  for (const std::string& name : conversion::list_nodes_of_awaited_devices(map_, record)) {
+    if (const proto::NodeRecord* node = context_.cache.find_node(name);
+        node == nullptr || !node->is_removed()) {
+      names.insert(name);
+    }
+  }
   return names;
 }
 
@@ -431,7 +438,8 @@ RedundancyReport Converter::describe_conversion() const {
   } else if (!record_.is_frozen()) {
     add_problem(report, RedundancyLevel::kCritical,
                 fmt::format("the conversion to stripes waits for storage nodes {}; start each with "
-                            "this version or, if it is destroyed, run `twinblk node remove NAME "
+                            "this version and its original device or, if it is destroyed, run "
+                            "`twinblk node remove NAME "
                             "--accept-rollback-risk`{}",
                             fmt::join(list_awaited_nodes(record_), ", "), cause));
   } else if (const auto count = std::ranges::count_if(context_.cache.get_volumes(), lacks_root)) {

@@ -62,6 +62,17 @@ bool has_other_mirror(const MetadataCache& cache, const FleetSurvey& survey,
          });
 }
 
+// True if the lease holder answers, and runs a release that keeps a draining witness.
+bool keeps_draining_witness(const MetadataCache& cache, const FleetSurvey& survey,
+                            const proto::VolumeRecord& volume) {
+  const proto::NodeRecord* holder = cache.find_node(volume.lease().host());
+  const auto report = holder != nullptr
+                          ? survey.find({holder->name(), get_shard_index(*holder, volume)})
+                          : survey.end();
+  return report != survey.end() && report->second.is_ok() &&
+         !report->second->replaces_draining_witnesses();
+}
+
 std::string describe_wait(const MetadataCache& cache, const FleetSurvey& survey,
                           const proto::VolumeRecord& volume, const VolumeHealth& health,
                           const std::string& host) {
@@ -88,10 +99,10 @@ void add_reasons(DrainProgress& progress, std::vector<std::string> reasons) {
 
 // For a host that no record names.
 Future<DrainProgress> measure_local_state(ManagerContext& context, std::string host) {
-  const proto::HostReport report = co_await survey_host(context, std::move(host));
+  const HostSurvey report = co_await survey_host(context, std::move(host));
   DrainProgress progress;
   if (std::string reason = describe_unrecorded_log(context, report); !reason.empty()) {
-    progress.set_remaining_bytes(report.log_cost_bytes());
+    progress.set_remaining_bytes(report.log_cost_bytes);
     progress.add_wait_reasons(std::move(reason));
   }
   if (std::string reason = describe_unstored_usage(report); !reason.empty()) {
@@ -156,7 +167,8 @@ Future<Result<DrainProgress>> measure_host_drain(ManagerContext& context, std::s
     } else {
       waits.push_back(describe_wait(cache, survey, volume, health, host));
     }
-    if (find_witnessed_fragment(volume, host) != nullptr && health.is_refused) {
+    if (find_witnessed_fragment(volume, host) != nullptr &&
+        (health.is_refused || keeps_draining_witness(cache, survey, volume))) {
       witness_releases.push_back(release_witness(context, volume, host));
     }
   }

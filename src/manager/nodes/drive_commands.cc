@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "manager/command_binding.h"
 #include "manager/conversion/converter.h"
 #include "manager/placement/group_controller.h"
 
@@ -63,6 +64,20 @@ Future<Result<api::Drive>> query_drive(stripe::GroupController& controller, std:
   co_return describe_drive(deleted);
 }
 
+Future<Status> store_drive_flags(Operation& operation, stripe::GroupController& controller,
+                                 std::string node_name, stripe::DriveId drive_id, bool is_draining,
+                                 bool is_removed) {
+  Transaction mark;
+  mark_update(operation.context, make_drive_update_key(to_integer(drive_id)), mark);
+  const Status status =
+      co_await controller.set_drive_flags(node_name, drive_id, is_draining, is_removed);
+  if (!status.is_ok() || mark.mutations.empty()) {
+    co_return status;
+  }
+  const Result<Revision> revision = co_await operation.context.records.commit(std::move(mark));
+  co_return revision.get_status();
+}
+
 Future<Status> start_drain(Operation& operation, stripe::GroupController& controller,
                            std::string node_name, stripe::DriveId drive_id) {
   if (!operation.has_set_draining) {
@@ -70,8 +85,8 @@ Future<Status> start_drain(Operation& operation, stripe::GroupController& contro
     CO_RETURN_IF_ERROR(status);
     const proto::Drive* known = controller.get_table().find_drive(drive_id);
     const bool is_removed = known != nullptr && known->is_removed();
-    status =
-        co_await controller.set_drive_flags(node_name, drive_id, /*is_draining=*/true, is_removed);
+    status = co_await store_drive_flags(operation, controller, node_name, drive_id,
+                                        /*is_draining=*/true, is_removed);
     CO_RETURN_IF_ERROR(status);
     operation.has_set_draining = true;
   }
@@ -124,9 +139,10 @@ Future<Result<api::Drive>> try_update_drive(Operation& operation,
   }
   stripe::GroupController& controller = **found;
   const stripe::DriveId drive_id{id};
-  Future<Status> change = request.action() == Request::UNDRAIN
-                              ? controller.set_drive_flags(node_name, drive_id, false, false)
-                              : start_drain(operation, controller, node_name, drive_id);
+  Future<Status> change =
+      request.action() == Request::UNDRAIN
+          ? store_drive_flags(operation, controller, node_name, drive_id, false, false)
+          : start_drain(operation, controller, node_name, drive_id);
   Status status = co_await change;
   CO_RETURN_IF_ERROR(status);
   Result<api::Drive> drive = co_await query_drive(controller, node_name, id);
@@ -141,7 +157,8 @@ Future<Result<api::Drive>> try_update_drive(Operation& operation,
         id, drive->group_count());
   }
   if (request.action() == Request::REMOVE && drive->state() != "removed") {
-    status = co_await controller.set_drive_flags(node_name, drive_id, true, /*is_removed=*/true);
+    status = co_await store_drive_flags(operation, controller, node_name, drive_id, true,
+                                        /*is_removed=*/true);
     CO_RETURN_IF_ERROR(status);
     drive->set_state("removed");
   }

@@ -86,44 +86,52 @@ Future<Status> end_transfer_exports(ManagerContext& context, std::string host) {
   co_return Status();
 }
 
-Future<proto::HostReport> survey_host(ManagerContext& context, std::string host) {
+Future<HostSurvey> survey_host(ManagerContext& context, std::string host) {
   std::set<ShardId> shards;
-  if (const proto::NodeRecord* node = context.cache.find_node(host)) {
-    for (std::uint32_t index = 0; std::cmp_less(index, node->shards_size()); ++index) {
-      shards.insert({host, index});
+  const proto::NodeRecord* node = context.cache.find_node(host);
+  for (std::uint32_t index = 0; node != nullptr && std::cmp_less(index, node->shards_size());
+       ++index) {
+    shards.insert({host, index});
+  }
+  // The removal has given up the log.
+  const bool needs_answers =
+      node != nullptr && node->role() == proto::NODE_ROLE_HOST && !node->is_removed();
+  const FleetSurvey survey = co_await survey_shards(context, shards, 0);
+  HostSurvey sum;
+  for (const ShardId& shard : shards) {
+    if (const auto report = survey.find(shard); report != survey.end() && report->second.is_ok()) {
+      sum.log_cost_bytes += report->second->log_cost_bytes();
+      sum.unstored_usage_count += report->second->unstored_usage_count();
+    } else {
+      sum.has_unknown_log = needs_answers;
     }
   }
-  const FleetSurvey survey = co_await survey_shards(context, std::move(shards), 0);
-  proto::HostReport sum;
-  for (const auto& [shard, report] : survey) {
-    if (report.is_ok()) {
-      sum.set_log_cost_bytes(sum.log_cost_bytes() + report->log_cost_bytes());
-      sum.set_unstored_usage_count(sum.unstored_usage_count() + report->unstored_usage_count());
-    }
-  }
-  co_return std::move(sum);
+  co_return sum;
 }
 
-std::string describe_unrecorded_log(const ManagerContext& context,
-                                    const proto::HostReport& report) {
-  if (report.log_cost_bytes() == 0) {
+std::string describe_unrecorded_log(const ManagerContext& context, const HostSurvey& survey) {
+  if (survey.log_cost_bytes == 0 && !survey.has_unknown_log) {
     return "";
   }
+  const std::string_view subject =
+      survey.has_unknown_log ? "it does not answer, and its log" : "its log";
   if (std::ranges::any_of(std::views::values(context.cache.get_volumes()), is_unverified)) {
-    return "its log may have the only writes of volumes that a restore has refused; it keeps them "
-           "until those volumes are deleted";
+    return fmt::format(
+        "{} may have the only writes of volumes that a restore has refused; it keeps them until "
+        "those volumes are deleted",
+        subject);
   }
   const Status status = require_complete_metadata(context);
   return status.is_ok() ? ""
-                        : fmt::format("its log may have the only writes of unlisted volumes: {}",
-                                      status.get_message());
+                        : fmt::format("{} may have the only writes of unlisted volumes: {}",
+                                      subject, status.get_message());
 }
 
-std::string describe_unstored_usage(const proto::HostReport& report) {
-  return report.unstored_usage_count() == 0
+std::string describe_unstored_usage(const HostSurvey& survey) {
+  return survey.unstored_usage_count == 0
              ? std::string()
              : fmt::format("it is storing the usage counters of {} volumes",
-                           report.unstored_usage_count());
+                           survey.unstored_usage_count);
 }
 
 }  // namespace twinblk

@@ -26,13 +26,19 @@ std::vector<std::string> list_record_blockers(const ManagerContext& context,
 // Ends the exports through which backups read. Each continues through another host.
 Future<Status> end_transfer_exports(ManagerContext& context, std::string host);
 
-// Sums up the log costs and the unstored usage of the shards of `host` that answer.
-Future<proto::HostReport> survey_host(ManagerContext& context, std::string host);
+// The sums are those of the shards that answer.
+struct HostSurvey {
+  std::uint64_t log_cost_bytes = 0;
+  std::uint64_t unstored_usage_count = 0;
+  bool has_unknown_log = false;  // A shard does not answer.
+};
 
-// Empty if the result of survey_host() has no unstored usage.
-std::string describe_unstored_usage(const proto::HostReport& report);
+Future<HostSurvey> survey_host(ManagerContext& context, std::string host);
+
+// Empty if the host has no unstored usage.
+std::string describe_unstored_usage(const HostSurvey& survey);
 // For a host that no record names. Empty unless its log may have the writes of a volume whose
 // record is unverified or not listed.
-std::string describe_unrecorded_log(const ManagerContext& context, const proto::HostReport& report);
+std::string describe_unrecorded_log(const ManagerContext& context, const HostSurvey& survey);
 
 }  // namespace twinblk

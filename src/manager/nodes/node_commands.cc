@@ -111,6 +111,20 @@ Status check_remaining_racks(const MetadataCache& cache, const proto::NodeRecord
   return {};
 }
 
+Status check_remaining_managers(const MetadataCache& cache, const proto::NodeRecord& drained) {
+  const auto is_other_manager = [&](const auto& entry) {
+    return entry.second.role() == proto::NODE_ROLE_MANAGER && entry.first != drained.name() &&
+           !entry.second.is_draining();
+  };
+  if (std::ranges::none_of(cache.get_nodes(), is_other_manager)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "without {} no manager remains, and failovers and commands need one; add or "
+                      "undrain another manager first",
+                      drained.name());
+  }
+  return {};
+}
+
 Future<Status> start_drain(Operation& operation, proto::NodeRecord& node) {
   if (!node.is_draining()) {
     if (operation.has_set_draining) {
@@ -197,7 +211,7 @@ Future<Status> check_no_dependent_state(ManagerContext& context, std::string hos
         "host {} is in use: {}. If it is lost for good, add --accept-rollback-risk", host,
         fmt::join(blockers, "; "));
   }
-  const proto::HostReport report = co_await survey_host(context, host);
+  const HostSurvey report = co_await survey_host(context, host);
   if (const std::string reason = describe_unrecorded_log(context, report); !reason.empty()) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "host {} is in use: {}. To give that up, add --accept-rollback-risk", host,
@@ -253,6 +267,9 @@ Future<Result<admin::v1::Node>> try_drain_node(Operation& operation,
   if (node->role() == proto::NODE_ROLE_HOST && !node->is_draining() &&
       has_volume_attached_elsewhere(cache, node->name())) {
     CO_RETURN_IF_ERROR(check_remaining_racks(cache, *node, kCopyRackCount));
+  }
+  if (node->role() == proto::NODE_ROLE_MANAGER) {
+    CO_RETURN_IF_ERROR(check_remaining_managers(cache, *node));
   }
   const Status status = co_await start_drain(operation, *node);
   CO_RETURN_IF_ERROR(status);

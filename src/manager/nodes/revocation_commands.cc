@@ -1,5 +1,6 @@
 #include "manager/nodes/revocation_commands.h"
 
+#include "manager/command_binding.h"
 #include "metadata/revocations.h"
 
 namespace twinblk {
@@ -102,12 +103,17 @@ Future<Result<admin::v1::Revocations>> try_update_revocation(
     CO_RETURN_IF_ERROR(require_revocable_name(operation.context, request.name()));
   }
   const auto update = request.is_revoked() ? add_revocation : erase_revocation;
+  Transaction transaction;
+  // Without a change too, since the history before a refusal may differ.
+  mark_update(operation.context, make_revocation_update_key(request.name()), transaction);
   // After a restore that has lost the record, the nodes keep their copies until there is a new one.
-  if (update(*record, request.name(), /*is_only_removed=*/false) || record->revision() == 0) {
-    if (operation.binding && operation.binding->revocation_revision() != record->revision()) {
-      co_return operation.make_superseded_error("changed the revocations; repeat the command");
-    }
-    Transaction transaction;
+  const bool has_changed =
+      update(*record, request.name(), /*is_only_removed=*/false) || record->revision() == 0;
+  if (has_changed && operation.binding &&
+      operation.binding->revocation_revision() != record->revision()) {
+    co_return operation.make_superseded_error("changed the revocations; repeat the command");
+  }
+  if (has_changed || !transaction.mutations.empty()) {
     const Status status = co_await commit_revocations(operation, *record, std::move(transaction));
     CO_RETURN_IF_ERROR(status);
   }

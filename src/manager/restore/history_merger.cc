@@ -1,6 +1,5 @@
 #include "manager/restore/history_merger.h"
 
-#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -11,11 +10,11 @@
 
 #include "base/probe.h"
 #include "manager/conversion/conversion_merger.h"
+#include "manager/restore/command_merger.h"
 #include "manager/restore/merge_rules.h"
 #include "manager/restore/node_merger.h"
 #include "manager/snapshots/snapshot_merger.h"
 #include "manager/volumes/volume_deletion.h"
-#include "metadata/revocations.h"
 
 namespace twinblk {
 namespace {
@@ -49,13 +48,6 @@ proto::ClusterRecord unite_id_ranges(const proto::ClusterRecord& former,
     }
   }
   return united;
-}
-
-// See make_update_key() and make_deleted_name_key().
-Revision read_update_revision(const PlanValues& values, const std::string& key) {
-  const auto entry = values.find(key);
-  Revision revision = 0;
-  return entry != values.end() && absl::SimpleAtoi(entry->second, &revision) ? revision : 0;
 }
 
 // Applies to `volume` each update of `other` that is later than those of its own history, and
@@ -123,9 +115,10 @@ class HistoryMerger {
 
   void merge_records() {
     conversion_.merge_freeze();
-    nodes_.merge_nodes();
-    merge_revocations();
     erase_outdated_update_keys();
+    merge_revocations(input_, values_);
+    merge_drive_flags(input_, values_);
+    nodes_.merge_nodes();
     const auto former_keys = list_object_keys(input_.former);
     for (const auto& [id, key] : keys_) {
       const std::string_view prefix =
@@ -149,7 +142,7 @@ class HistoryMerger {
       add_volume(std::move(volume));
     }
     replace_snapshot_records(input_.former, lifted_ids_, values_);
-    end_outdated_exports(input_.former, former_cluster_, values_);
+    merge_remaining_exports(input_.former, former_cluster_, values_);
     if (former_cluster_.first_volume_id() != 0) {
       store_record(values_, std::string(kClusterKey), unite_id_ranges(former_cluster_, cluster_));
     }
@@ -165,17 +158,6 @@ class HistoryMerger {
       if (current && is_unverified(*current)) {
         erase_name(values_, *current);
       }
-    }
-  }
-
-  void merge_revocations() {
-    if (const auto former = find_record<proto::RevocationRecord>(input_.former, kRevocationsKey)) {
-      auto merged =
-          find_record<proto::RevocationRecord>(values_, kRevocationsKey).value_or(*former);
-      for (const proto::RevocationRecord::Entry& entry : former->entries()) {
-        add_revocation(merged, entry.name(), entry.is_only_removed());
-      }
-      store_record(values_, kRevocationsKey, std::move(merged));
     }
   }
 

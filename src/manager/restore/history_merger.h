@@ -12,8 +12,9 @@ namespace twinblk {
 struct MergeInput {
   const PlanValues& former;
   const RestoreReports& reports;
-  std::uint64_t generation = 0;   // That the restore begins.
-  Revision refused_revision = 0;  // Of the refusal's source.
+  std::uint64_t generation = 0;      // That the restore begins.
+  Revision refused_revision = 0;     // Of the refusal's source.
+  bool has_marked_commands = false;  // As in proto::Refusal.
 };
 
 void merge_histories(const MergeInput& input, PlanValues& values);

@@ -20,6 +20,7 @@ constexpr std::pair<std::string_view, MergeRule> kRules[] = {
     {"marks/", MergeRule::kMerged},
     {"revocations", MergeRule::kMerged},
     {"placement/map", MergeRule::kMerged},
+    {"placement/drives/", MergeRule::kMerged},
     {"conversion/freeze", MergeRule::kMerged},
     // Unfinished work, and what the lift of an earlier refusal needs.
     {"released_images/", MergeRule::kUnion},

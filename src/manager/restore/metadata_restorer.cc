@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "base/probe.h"
+#include "io/tls/peer_revocations.h"
 #include "manager/restore/plan_writer.h"
 #include "metadata/revocations.h"
 
@@ -100,6 +101,7 @@ MetadataRestorer::Reply<proto::SyncMetadataResponse> MetadataRestorer::sync_meta
                          "peer={} with role={} may not replicate the metadata", peer.name,
                          peer.role);
   }
+  apply_node_revocations(request.body.position(), request.body.revocations());
   Message<proto::SyncMetadataResponse> response;
   if (store_.get_history().generation.state() == Generation::STATE_RESTORING) {
     CO_RETURN_IF_ERROR(store_.check_cluster_ids(peer.name, request.body.position()));
@@ -174,6 +176,8 @@ Result<Message<proto::RestoreReportResponse>> MetadataRestorer::accept_report(
                       request.body.position().restore_id());
   }
   RETURN_IF_ERROR(store_.check_cluster_ids(peer.name, request.body.position()));
+  apply_node_revocations(request.body.position(), request.body.revocations());
+  request.body.clear_revocations();
   if (peer.role != "storage") {
     request.body.clear_replica_position();
     for (auto& [restore_id, former] : *request.body.mutable_former_reports()) {
@@ -260,6 +264,7 @@ Future<Status> MetadataRestorer::begin_session() {
     co_return make_error(ErrorCode::kConflict, "another manager has changed the restore");
   }
   session_.emplace(*generation, RestoreSources(*generation));
+  ++session_count_;
   session_->sources.add_etcd_contents(*generation, *std::move(contents));
   co_return Status();
 }
@@ -268,6 +273,25 @@ void MetadataRestorer::update_needed_replicas(const Command& command) {
   session_->sources.update_refusals();
   session_->needed_replicas =
       session_->sources.list_replicas_to_request(command.lost_nodes, context_.loop.get_time());
+}
+
+// This manager may have missed a revocation that etcd has lost. The nodes are trusted with it
+// only while a restore is needed, which trusts their reports too.
+void MetadataRestorer::apply_node_revocations(const proto::MetadataPosition& position,
+                                              const proto::MetadataEntry& revocations) {
+  if (revocations.has_value() && !store_.check_state().is_ok() &&
+      position.cluster_id() == get_effective_cluster_id(store_.get_history().generation)) {
+    std::ignore = context_.cache.apply_revocations(decode_entry(revocations));
+  }
+}
+
+// The nodes repeat their reports, so a new session lacks only the backup of the revoked caller.
+Status MetadataRestorer::check_session_callers() {
+  if (std::ranges::all_of(session_->callers, &Status::is_ok, check_revocation)) {
+    return {};
+  }
+  session_.reset();
+  return make_error(ErrorCode::kConflict, "a caller of the restore is revoked");
 }
 
 // A rolled-back etcd may revoke a node that was reinstated since, and whose report is required.
@@ -302,7 +326,8 @@ Result<RestorePlan> MetadataRestorer::make_plan(const Command& command,
                            sources.has_every_confirmed_command(*source, Evidence::kCurrent),
                        .undrained_nodes = sources.list_undrained_nodes(*source),
                        .discarded = sources.list_discarded_records(*source),
-                       .abandons_refusals = command.abandons_refusals});
+                       .abandons_refusals = command.abandons_refusals,
+                       .known_revocations = revocations_->get_record()});
 }
 
 Result<FormerPlans> MetadataRestorer::make_former_plans(const Command& command,
@@ -347,6 +372,7 @@ Future<Status> MetadataRestorer::finish_restore(const Command& command, Generati
     co_return co_await write_plan(std::move(generation), *staged, /*is_staged=*/true);
   }
   // Reports may have arrived during the read.
+  CO_RETURN_IF_ERROR(check_session_callers());
   update_needed_replicas(command);
   apply_source_revocations();
   Result<RestorePlan> plan = make_plan(command, {});
@@ -411,6 +437,7 @@ Future<Result<admin::v1::RestoreMetadataResponse>> MetadataRestorer::try_restore
   while (true) {
     const Result<MetadataHistory> history = co_await store_.read_history();
     CO_RETURN_IF_ERROR(history);
+    CO_RETURN_IF_ERROR(check_revocation(command.caller));
     const Generation& generation = history->generation;
     if (store_.get_history().revision == 0) {
       co_return make_error(ErrorCode::kTimeout, "the manager has not read etcd yet");
@@ -429,8 +456,10 @@ Future<Result<admin::v1::RestoreMetadataResponse>> MetadataRestorer::try_restore
       step = begin_session();
     } else {
       CO_RETURN_IF_ERROR(validate_backup_cluster(backup_cluster_id, generation.cluster_id()));
-      if (std::exchange(command.restore_id, generation.restore_id()) != generation.restore_id()) {
+      command.restore_id = generation.restore_id();
+      if (std::exchange(command.session_number, session_count_) != session_count_) {
         session_->sources.add_snapshot(command.backup);
+        session_->callers.push_back(command.caller);
       }
       const TimePoint now = context_.loop.get_time();
       update_needed_replicas(command);
@@ -448,7 +477,7 @@ Future<Result<admin::v1::RestoreMetadataResponse>> MetadataRestorer::try_restore
 }
 
 Future<Result<admin::v1::RestoreMetadataResponse>> MetadataRestorer::restore_metadata(
-    admin::v1::RestoreMetadataRequest request, Duration timeout) {
+    PeerIdentity caller, admin::v1::RestoreMetadataRequest request, Duration timeout) {
   if (!request.lost_nodes().empty() && !request.accept_metadata_loss()) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "--lost-node discards what only that node knows, which can undo confirmed "
@@ -460,6 +489,7 @@ Future<Result<admin::v1::RestoreMetadataResponse>> MetadataRestorer::restore_met
   CO_RETURN_IF_ERROR(backup);
   Command command{*std::move(backup), {request.lost_nodes().begin(), request.lost_nodes().end()}};
   command.abandons_refusals = request.abandon_refusals();
+  command.caller = std::move(caller);
   if (request.has_bound_generation()) {
     command.bound_generation = request.bound_generation();
   }
@@ -469,7 +499,7 @@ Future<Result<admin::v1::RestoreMetadataResponse>> MetadataRestorer::restore_met
     Result<admin::v1::RestoreMetadataResponse> response = co_await try_restore(command);
     status = response.get_status();
     if (status.is_ok() || status.get_code() == ErrorCode::kFailedPrecondition ||
-        status.get_code() == ErrorCode::kCorruption) {
+        status.get_code() == ErrorCode::kCorruption || !check_revocation(command.caller).is_ok()) {
       co_return std::move(response);
     }
     co_await loop.sleep_for(kAttemptInterval);

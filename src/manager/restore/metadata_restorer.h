@@ -1,12 +1,15 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "manager/context.h"
 #include "manager/restore/restore_plan.h"
+#include "metadata/revocations.h"
 #include "proto/admin_backup.pb.h"
 #include "rpc/rpc_server.h"
 
@@ -16,7 +19,8 @@ namespace twinblk {
 // describes it.
 class MetadataRestorer {
  public:
-  explicit MetadataRestorer(ManagerContext& context) : context_(context), store_(context.store) {}
+  MetadataRestorer(ManagerContext& context, std::shared_ptr<const RevocationStore> revocations)
+      : context_(context), store_(context.store), revocations_(std::move(revocations)) {}
 
   // `server` must be destroyed before this object.
   void register_methods(RpcServer& server);
@@ -25,7 +29,7 @@ class MetadataRestorer {
   // A call that is interrupted leaves the metadata refused, and any manager can repeat it.
   // Concurrent calls, on any managers, complete one restore together.
   Future<Result<admin::v1::RestoreMetadataResponse>> restore_metadata(
-      admin::v1::RestoreMetadataRequest request, Duration timeout);
+      PeerIdentity caller, admin::v1::RestoreMetadataRequest request, Duration timeout);
 
  private:
   template <typename Response>
@@ -41,6 +45,7 @@ class MetadataRestorer {
     // etcd's revision, and when it was first seen. It rises only while a manager writes a plan.
     Revision etcd_revision = 0;
     TimePoint etcd_change_time;
+    std::vector<PeerIdentity> callers;  // Of the commands that have added their backups.
   };
 
   // One call of restore_metadata().
@@ -50,6 +55,8 @@ class MetadataRestorer {
     std::uint64_t restore_id = 0;  // Of the restore that it takes part in.
     std::uint64_t bound_generation = UINT64_MAX;
     bool abandons_refusals = false;
+    PeerIdentity caller;
+    std::uint64_t session_number = 0;  // Of the session that has its backup.
   };
 
   Reply<proto::SyncMetadataResponse> sync_metadata(const PeerIdentity& peer,
@@ -62,7 +69,10 @@ class MetadataRestorer {
   Future<Status> begin_restore(proto::GenerationRecord generation, const Command& command);
   Future<Status> begin_session();
   void update_needed_replicas(const Command& command);
+  void apply_node_revocations(const proto::MetadataPosition& position,
+                              const proto::MetadataEntry& revocations);
   void apply_source_revocations();
+  Status check_session_callers();
   Result<RestorePlan> make_plan(const Command& command, const FormerPlans& former_plans) const;
   // Returns the verified ones, which may lift the refusals of `plan`.
   Result<FormerPlans> make_former_plans(const Command& command, const RestorePlan& plan) const;
@@ -73,8 +83,10 @@ class MetadataRestorer {
 
   ManagerContext& context_;
   GuardedStore& store_;
+  std::shared_ptr<const RevocationStore> revocations_;
   Semaphore attempt_limit_{1};
   std::optional<Session> session_;
+  std::uint64_t session_count_ = 0;
   std::uint64_t confirmed_restore_id_ = 0;  // Zero if no restore was running.
   CoalescedRead restore_confirmation_{[this] { return confirm_restore_id(); }};
 };

@@ -1,5 +1,6 @@
 #include "manager/restore/plan_values.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include "manager/volumes/volume_deletion.h"
@@ -51,6 +52,12 @@ void replay_deletion(PlanValues& values, const std::string& key, std::uint64_t g
       values[mutation.key] = *mutation.value;
     }
   }
+}
+
+Revision read_update_revision(const PlanValues& values, const std::string& key) {
+  const auto entry = values.find(key);
+  Revision revision = 0;
+  return entry != values.end() && absl::SimpleAtoi(entry->second, &revision) ? revision : 0;
 }
 
 void store_nested_values(PlanValues& values, std::string_view prefix, const PlanValues& nested) {

@@ -59,6 +59,9 @@ void erase_object(PlanValues& values, const std::string& key);
 // hidden if it may have references (B10). `generation` is that of the plan.
 void replay_deletion(PlanValues& values, const std::string& key, std::uint64_t generation);
 
+// Zero if `key` is absent; see make_update_key() and make_deleted_name_key().
+Revision read_update_revision(const PlanValues& values, const std::string& key);
+
 // These add and remove the keys of `nested`, each with `prefix`.
 void store_nested_values(PlanValues& values, std::string_view prefix, const PlanValues& nested);
 PlanValues take_nested_values(PlanValues& values, std::string_view prefix);

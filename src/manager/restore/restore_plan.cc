@@ -12,12 +12,14 @@
 #include "manager/conversion/conversion_keys.h"
 #include "manager/placement/table_store.h"
 #include "manager/restore/history_merger.h"
+#include "manager/snapshots/snapshot_merger.h"
 #include "manager/store/image_table.h"
 #include "manager/store/records.h"
 #include "manager/store/replica_nodes.h"
 #include "metadata/incarnation.h"
 #include "metadata/lease/lease_transitions.h"
 #include "metadata/replica/metadata_replica.h"
+#include "metadata/revocations.h"
 #include "proto/image.pb.h"
 
 namespace twinblk {
@@ -53,6 +55,10 @@ class RestorePlanner {
     refuse_lost_logs();
     restore_images();
     advance_volumes();
+    if (!general_cause_.empty()) {
+      refuse_exports(plan_.values);
+      add_known_revocations();
+    }
     advance_volume_ids();
     advance_group_table();
     plan_.is_source_verified = general_cause_.empty();
@@ -647,6 +653,21 @@ class RestorePlanner {
     }
   }
 
+  // The source may precede them. A name that they have reinstated returns only with a lift.
+  void add_known_revocations() {
+    const proto::RevocationRecord& known = input_.known_revocations;
+    if (known.cluster_id() != plan_.history.generation.cluster_id() ||
+        known.revision() <= revisions_[kRevocationsKey]) {
+      return;
+    }
+    auto record = find_record<proto::RevocationRecord>(plan_.values, kRevocationsKey)
+                      .value_or(proto::RevocationRecord());
+    for (const proto::RevocationRecord::Entry& entry : known.entries()) {
+      add_revocation(record, entry.name(), entry.is_only_removed());
+    }
+    store_record(plan_.values, kRevocationsKey, std::move(record));
+  }
+
   void advance_volumes() {
     for (proto::VolumeRecord& volume :
          list_records<proto::VolumeRecord>(plan_.values, kVolumeKeyPrefix)) {
@@ -715,6 +736,7 @@ class RestorePlanner {
     refusal.set_restore_id(input_.restore_id);
     refusal.set_source_revision(plan_.history.revision);
     refusal.set_min_generation(get_revision_generation(latest_revision_));
+    refusal.set_has_marked_commands(true);
     record_unknown_deletion(input_.reports, refusal);
     return refusal;
   }
@@ -769,7 +791,9 @@ class RestorePlanner {
       store_nested_values(plan_.values, prefix, former);
       return false;
     }
-    merge_histories({former, input_.reports, generation_, refusal.source_revision()}, plan_.values);
+    merge_histories({former, input_.reports, generation_, refusal.source_revision(),
+                     refusal.has_marked_commands()},
+                    plan_.values);
     return true;
   }
 

@@ -10,6 +10,7 @@
 
 #include "manager/restore/plan_values.h"
 #include "manager/restore/restore_sources.h"
+#include "proto/security.pb.h"
 
 namespace twinblk {
 
@@ -30,7 +31,8 @@ struct RestoreInput {
   bool has_every_confirmed_command = false;
   std::set<std::string> undrained_nodes;
   DiscardedRecords discarded;
-  bool abandons_refusals = false;  // Those of `refusals` that the plan does not lift.
+  bool abandons_refusals = false;             // Those of `refusals` that the plan does not lift.
+  proto::RevocationRecord known_revocations;  // The newest that the manager or a node has stored.
 };
 
 struct RestorePlan {

@@ -9,6 +9,7 @@
 #include "manager/snapshots/snapshot_collector.h"
 #include "manager/snapshots/snapshot_commands.h"
 #include "manager/snapshots/snapshot_description.h"
+#include "manager/status/volume_health.h"
 #include "manager/volumes/volume_catalog.h"
 #include "metadata/lease/lease_transitions.h"
 #include "metadata/transfer.h"
@@ -121,6 +122,17 @@ Status validate_volume(const ManagerContext& context, const proto::VolumeRecord&
                       kMaxSnapshotCount);
   }
   return {};
+}
+
+// The snapshot of a detached volume includes the writes that only its log has.
+Future<Status> require_available_log(Operation& operation, const Member& member) {
+  if (member.writer || member.volume.fragments().empty()) {
+    co_return Status();
+  }
+  const VolumeHealth health = co_await check_volume_health(operation.context, member.volume);
+  co_return health.is_refused ? make_error(ErrorCode::kTimeout, "volume {} is refused: {}",
+                                           member.volume.name(), health.problem)
+                              : Status();
 }
 
 class CreationAttempt {
@@ -341,6 +353,8 @@ Future<Result<api::CreateSnapshotsResponse>> try_create_snapshots(
   } else {
     for (const Member& member : *members) {
       CO_RETURN_IF_ERROR(validate_volume(operation.context, member.volume));
+      const Status status = co_await require_available_log(operation, member);
+      CO_RETURN_IF_ERROR(status);
     }
     CreationAttempt attempt(operation, *members);
     const Status status = co_await attempt.create_snapshots();

@@ -55,8 +55,7 @@ Future<Result<ExportRecord>> insert_export(Operation& operation, ExportRecord re
                                 make_snapshot_export_key(record.host(), get_export_name(record))};
   const Status status = co_await check_removal_fences(operation, *volume, std::move(keys));
   CO_RETURN_IF_ERROR(status);
-  // No volume id has the highest bit.
-  record.set_id(context.loop.generate_random() | (std::uint64_t{1} << 63));
+  record.set_id(context.loop.generate_random() | kExportIdFlag);
   record.set_command_id(operation.get_command_id());
   record.set_is_encrypted(volume->master_key_id() != 0);
   Transaction transaction{.comparisons = {{make_volume_key(volume->id()), volume->revision()}}};
@@ -230,7 +229,8 @@ std::vector<ExportRecord> list_active_exports(const ManagerContext& context,
   auto records = list_cached_records<ExportRecord>(context, make_snapshot_export_key(host, ""));
   std::erase_if(records, [&](const ExportRecord& record) {
     const proto::VolumeRecord* volume = context.cache.find_volume(record.snapshot().volume_id());
-    return record.state() != ExportRecord::ACTIVE || volume == nullptr || is_unverified(*volume);
+    return record.state() != ExportRecord::ACTIVE || record.is_unverified() || volume == nullptr ||
+           is_unverified(*volume);
   });
   return records;
 }

@@ -10,6 +10,9 @@
 
 namespace twinblk {
 
+// Each export's id has this bit, and no volume's.
+inline constexpr std::uint64_t kExportIdFlag = std::uint64_t{1} << 63;
+
 // I23: a reader capability depends on an export as on a volume, and its end raises this version.
 inline constexpr std::uint64_t kActiveExportVersion = 1;
 

@@ -8,6 +8,12 @@
 namespace twinblk {
 namespace {
 
+using Export = proto::SnapshotExportRecord;
+
+std::string make_export_key(const Export& record) {
+  return make_snapshot_export_key(record.host(), get_export_name(record));
+}
+
 // Zero for a key of another kind, and for an unreadable record.
 std::uint64_t find_owning_volume_id(const PlanValues& values, const std::string& key) {
   if (key.starts_with(kSnapshotKeyPrefix) || key.starts_with(kSnapshotRemovalKeyPrefix)) {
@@ -27,6 +33,13 @@ std::uint64_t find_owning_volume_id(const PlanValues& values, const std::string&
 
 }  // namespace
 
+void refuse_exports(PlanValues& values) {
+  for (Export& record : list_records<Export>(values, kSnapshotExportKeyPrefix)) {
+    record.set_is_unverified(true);
+    store_record(values, make_export_key(record), record);
+  }
+}
+
 void replace_snapshot_records(const PlanValues& former, const std::set<std::uint64_t>& volume_ids,
                               PlanValues& values) {
   std::erase_if(values, [&](const auto& entry) {
@@ -39,15 +52,18 @@ void replace_snapshot_records(const PlanValues& former, const std::set<std::uint
   }
 }
 
-void end_outdated_exports(const PlanValues& former, const proto::ClusterRecord& former_cluster,
-                          PlanValues& values) {
-  using Export = proto::SnapshotExportRecord;
-  for (const Export& record : list_records<Export>(values, kSnapshotExportKeyPrefix)) {
+void merge_remaining_exports(const PlanValues& former, const proto::ClusterRecord& former_cluster,
+                             PlanValues& values) {
+  for (Export& record : list_records<Export>(values, kSnapshotExportKeyPrefix)) {
     const std::uint64_t volume_id = record.snapshot().volume_id();
     const auto volume = find_record<proto::VolumeRecord>(values, make_volume_key(volume_id));
-    const std::string key = make_snapshot_export_key(record.host(), get_export_name(record));
-    if ((!volume || is_hidden(*volume)) && is_volume_id_allocated(former_cluster, volume_id) &&
-        find_record<Export>(former, key).value_or(Export()).id() != record.id()) {
+    const std::string key = make_export_key(record);
+    const Export former_record = find_record<Export>(former, key).value_or(Export());
+    if (former_record.id() == record.id()) {
+      record.set_is_unverified(record.is_unverified() && former_record.is_unverified());
+      store_record(values, key, std::move(record));
+    } else if ((!volume || is_hidden(*volume)) &&
+               is_volume_id_allocated(former_cluster, volume_id)) {
       values.erase(key);
       store_record(values, make_ended_export_key(record), record);
     }

@@ -63,8 +63,8 @@ Future<Status> commit_schedule_change(Operation& operation, std::uint64_t volume
   co_return co_await commit_volume(operation, *view, std::move(transaction));
 }
 
-std::time_t get_unix_time() {
-  return std::chrono::system_clock::to_time_t(std::chrono::system_clock::now());
+std::time_t get_unix_time(const AdminServices& services) {
+  return services.get_unix_time_ms() / 1000;
 }
 
 std::time_t get_interval_start(const Schedule& schedule, std::time_t time) {
@@ -75,10 +75,9 @@ std::string make_scheduled_name(const Schedule& schedule, std::time_t time) {
   return fmt::format("{}-{:%Y%m%dT%H%M%S}Z", schedule.name(), fmt::gmtime(time));
 }
 
-// Oldest first. It omits the names of times after `now`, as a wrong clock leaves them: they would
-// suspend the schedule, and displace newer snapshots from the retention.
+// Oldest first.
 std::vector<std::string> list_scheduled_snapshots(const ManagerContext& context,
-                                                  const Schedule& schedule, std::time_t now) {
+                                                  const Schedule& schedule) {
   const std::string prefix = make_snapshot_key(schedule.volume_id(), schedule.name());
   const auto matches_pattern = [](char character, char pattern) {
     return pattern == '0' ? absl::ascii_isdigit(static_cast<unsigned char>(character))
@@ -91,12 +90,29 @@ std::vector<std::string> list_scheduled_snapshots(const ManagerContext& context,
       names.push_back(schedule.name() + suffix);
     }
   }
-  names.erase(std::ranges::upper_bound(names, make_scheduled_name(schedule, now)), names.end());
   return names;
 }
 
+// What one manager remembers of a schedule.
+struct ScheduleState {
+  Revision revision = 0;
+  std::time_t next_time = 0;
+  std::vector<std::string> future_names;  // At the end of the last complete run.
+  Future<> run = Future<>::make_ready();
+};
+
+// True if a clock that was ahead has used `due_name` in an earlier interval, and has not taken a
+// snapshot since. If this manager's clock is behind instead, new names keep appearing.
+bool is_name_premature(const std::string& due_name, const std::vector<std::string>& names,
+                       const ScheduleState& state) {
+  const std::ranges::subrange later_names(std::ranges::lower_bound(names, due_name), names.end());
+  return std::ranges::binary_search(later_names, due_name) &&
+         std::ranges::includes(state.future_names, later_names);
+}
+
 // Creates or deletes one snapshot. Returns false if neither is due.
-Future<Result<bool>> run_step(Operation& operation, const Schedule& schedule) {
+Future<Result<bool>> run_step(Operation& operation, const Schedule& schedule,
+                              ScheduleState& state) {
   ManagerContext& context = operation.context;
   const Status status = co_await context.cache.synchronize();
   CO_RETURN_IF_ERROR(status);
@@ -116,12 +132,23 @@ Future<Result<bool>> run_step(Operation& operation, const Schedule& schedule) {
   binding.set_next_volume_id(volume->id() + 1);
   // The time is read after the synchronization, so that a delayed step does not recreate a snapshot
   // that the retention has deleted.
-  const std::time_t now = get_unix_time();
-  const std::string due_name = make_scheduled_name(schedule, get_interval_start(schedule, now));
-  const std::vector<std::string> names = list_scheduled_snapshots(context, schedule, now);
+  const std::time_t now = get_unix_time(operation.services);
+  std::vector<std::string> names = list_scheduled_snapshots(context, schedule);
+  std::time_t due_time = get_interval_start(schedule, now);
+  due_time += is_name_premature(make_scheduled_name(schedule, due_time), names, state) ? 1 : 0;
+  const std::string due_name = make_scheduled_name(schedule, due_time);
+  // Future names would suspend the schedule, and displace newer snapshots from the retention.
+  std::vector<std::string> future_names(
+      std::ranges::upper_bound(names, make_scheduled_name(schedule, now)), names.end());
+  names.resize(names.size() - future_names.size());
   // Deletions come first, since a creation may fail or outlast the interval.
   if (names.size() <= schedule.keep_count()) {
+    if (now < due_time) {
+      state.next_time = due_time;
+      co_return false;
+    }
     if (!names.empty() && names.back() >= due_name) {
+      state.future_names = std::move(future_names);
       co_return false;
     }
     api::CreateSnapshotsRequest request;
@@ -150,6 +177,8 @@ class Scheduler {
     std::erase_if(states_, [&](const auto& entry) {
       return entry.second.run.is_ready() && context_.cache.get_entry_revision(entry.first) == 0;
     });
+    std::erase_if(services_.schedule_failures,
+                  [&](const auto& entry) { return !states_.contains(entry.first); });
     const MetadataReplica& replica = context_.store.get_replica();
     std::vector<KeyValue> page = replica.list_entries(kScheduleKeyPrefix, "", kPageSize);
     while (!page.empty()) {
@@ -165,15 +194,9 @@ class Scheduler {
   }
 
  private:
-  struct State {
-    Revision revision = 0;
-    std::time_t next_time = 0;
-    Future<> run = Future<>::make_ready();
-  };
-
   void start_run_if_due(const KeyValue& entry) {
-    const std::time_t now = get_unix_time();
-    State& state = states_[entry.key];
+    const std::time_t now = get_unix_time(services_);
+    ScheduleState& state = states_[entry.key];
     if (!state.run.is_ready() || (state.revision == entry.revision && now < state.next_time)) {
       return;
     }
@@ -184,7 +207,7 @@ class Scheduler {
     }
   }
 
-  Future<> run_schedule(Schedule schedule, std::time_t now, State& state) {
+  Future<> run_schedule(Schedule schedule, std::time_t now, ScheduleState& state) {
     state.next_time =
         get_interval_start(schedule, now) + static_cast<std::time_t>(schedule.interval_seconds());
     ++run_count_;
@@ -192,14 +215,28 @@ class Scheduler {
     if (has_changed.is_ok() && !*has_changed) {
       do {
         Operation operation(services_);
-        has_changed = co_await run_step(operation, schedule);
+        has_changed = co_await run_step(operation, schedule, state);
       } while (has_changed.is_ok() && *has_changed);
     }
     --run_count_;
+    record_outcome(schedule, has_changed.get_status());
     if (!has_changed.is_ok()) {
       spdlog::warn("schedule={} of volume_id={} failed: {}", schedule.name(), schedule.volume_id(),
                    has_changed.get_status());
       state.next_time = std::min(state.next_time, now + kRetryDelaySeconds);
+    }
+  }
+
+  void record_outcome(const Schedule& schedule, const Status& status) {
+    const std::string key = make_schedule_key(schedule.volume_id(), schedule.name());
+    const proto::VolumeRecord* volume = context_.cache.find_volume(schedule.volume_id());
+    // `status` reports this manager's access to etcd itself.
+    if (status.is_ok() || status.get_code() == ErrorCode::kUnavailable || volume == nullptr) {
+      services_.schedule_failures.erase(key);
+    } else {
+      services_.schedule_failures[key] =
+          fmt::format("snapshot schedule {}@{} failed: {}", volume->name(), schedule.name(),
+                      status.get_message());
     }
   }
 
@@ -220,7 +257,7 @@ class Scheduler {
   AdminServices& services_;
   ManagerContext& context_;
   std::size_t run_count_ = 0;
-  std::map<std::string, State> states_;  // By key.
+  std::map<std::string, ScheduleState> states_;  // By key.
 };
 
 }  // namespace

@@ -223,6 +223,16 @@ void add_storage_usage(const BackendLoad& load, admin::v1::ClusterStatus& status
   }
 }
 
+void add_schedule_failures(const std::map<std::string, std::string>& failures,
+                           admin::v1::ClusterStatus& status) {
+  if (failures.size() == 1) {
+    status.add_warnings(failures.begin()->second);
+  } else if (!failures.empty()) {
+    status.add_warnings(fmt::format("{}; {} other schedules failed too", failures.begin()->second,
+                                    failures.size() - 1));
+  }
+}
+
 void set_health(admin::v1::ClusterStatus& status, std::vector<Problem> problems) {
   std::ranges::sort(problems, [](const Problem& left, const Problem& right) {
     return std::tie(right.level, right.is_cause, left.description) <
@@ -310,6 +320,7 @@ Future<Result<admin::v1::ClusterStatus>> collect_cluster_status(AdminServices& s
   for (const std::string& description : keys.problems) {
     problems.push_back({.description = description, .is_cause = true});
   }
+  add_schedule_failures(services.schedule_failures, status);
   status.mutable_warnings()->Add(keys.warnings.begin(), keys.warnings.end());
   add_nodes(context, survey, visibility, status, problems);
   add_storage_usage(backend.load, status, problems);

@@ -129,8 +129,7 @@ Status ClusterMembership::check_device_contents(std::uint64_t cluster_id,
   return record_refusal(node_name, error, {}, now);
 }
 
-Status ClusterMembership::check_unverified_claim(const std::string& node_name,
-                                                 const proto::MetadataPosition& position,
+Status ClusterMembership::check_unverified_claim(const std::string& node_name, Status error,
                                                  TimePoint now) {
   std::erase_if(claim_expiries_, [now](const auto& entry) { return entry.second <= now; });
   claim_expiries_[node_name] = now + kRefusalLifetime;
@@ -138,12 +137,7 @@ Status ClusterMembership::check_unverified_claim(const std::string& node_name,
     return {};
   }
   COUNT_PROBE("manager.unverified_claim_refused");
-  const Status error = make_error(
-      ErrorCode::kRefused,
-      "node {} is refused: it claims revision={}, which etcd lacks and no manager has signed. If "
-      "etcd was rolled back, run `twinblk metadata restore`; otherwise empty its state directory",
-      node_name, position.latest_revision());
-  return refuse_member(node_name, error, now);
+  return refuse_member(node_name, std::move(error), now);
 }
 
 Status ClusterMembership::refuse_member(const std::string& node_name, Status error, TimePoint now) {

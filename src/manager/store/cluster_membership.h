@@ -25,10 +25,9 @@ class ClusterMembership {
   // Judges a device by its contents, since its label may not name a cluster yet.
   Status check_device_contents(std::uint64_t cluster_id, const std::string& node_name,
                                const proto::DeviceOrigin& device, TimePoint now);
-  // For a position that etcd lacks and no manager has signed. It may stem from an earlier release
-  // or authority, so it fails only until a second node has one too.
-  Status check_unverified_claim(const std::string& node_name,
-                                const proto::MetadataPosition& position, TimePoint now);
+  // For a claim of a rollback that no manager has signed, such as a position from an earlier
+  // release or authority. It fails with `error` only until a second node makes one too.
+  Status check_unverified_claim(const std::string& node_name, Status error, TimePoint now);
   // Records that a node of this cluster is refused because of its position, and returns `error`.
   Status refuse_member(const std::string& node_name, Status error, TimePoint now);
 

@@ -30,9 +30,12 @@ constexpr Revision kImpossibleRevision = 1;
 Status describe_state(const Generation& generation) {
   if (generation.state() == Generation::STATE_ROLLED_BACK) {
     return make_error(ErrorCode::kRefused,
-                      "etcd was emptied or rolled back: it lacks revision={}, which {} has seen. "
+                      "etcd was emptied or rolled back: it lacks {}, which {} has seen. "
                       "Run `twinblk metadata restore`",
-                      generation.witness().latest_revision(), generation.witness_name());
+                      generation.lost_object().empty()
+                          ? fmt::format("revision={}", generation.witness().latest_revision())
+                          : generation.lost_object(),
+                      generation.witness_name());
   }
   if (generation.state() != Generation::STATE_ACTIVE) {
     return make_error(ErrorCode::kRefused,
@@ -337,7 +340,26 @@ Status GuardedStore::verify_claim(const MetadataHistory& history, const std::str
       std::ranges::any_of(signer_.list_verified_positions(position), shows_rollback)) {
     return {};
   }
-  return membership_.check_unverified_claim(node_name, position, loop_.get_time());
+  const Status error = make_error(
+      ErrorCode::kRefused,
+      "node {} is refused: it claims revision={}, which etcd lacks and no manager has signed. If "
+      "etcd was rolled back, run `twinblk metadata restore`; otherwise empty its state directory",
+      node_name, position.latest_revision());
+  return membership_.check_unverified_claim(node_name, error, loop_.get_time());
+}
+
+Future<Status> GuardedStore::report_lost_object(MetadataHistory history, std::string node_name,
+                                                std::string lost_object) {
+  CO_RETURN_IF_ERROR(describe_state(history.generation));
+  const Status error = make_error(
+      ErrorCode::kRefused,
+      "node {} is refused: its device has {}, which etcd lacks. Run `twinblk metadata restore`",
+      node_name, lost_object);
+  CO_RETURN_IF_ERROR(membership_.check_unverified_claim(node_name, error, loop_.get_time()));
+  *history.generation.mutable_witness() = history.get_position();
+  history.generation.set_witness_name(std::move(node_name));
+  history.generation.set_lost_object(std::move(lost_object));
+  co_return co_await record_rollback(std::move(history.generation));
 }
 
 Future<Status> GuardedStore::compare_position(MetadataHistory history,
@@ -363,9 +385,13 @@ Future<Status> GuardedStore::compare_position(MetadataHistory history,
   if (node_name) {
     CO_RETURN_IF_ERROR(verify_claim(history, *node_name, position));
   }
-  generation.set_state(Generation::STATE_ROLLED_BACK);
   *generation.mutable_witness() = std::move(position);
   generation.set_witness_name(witness_name);
+  co_return co_await record_rollback(std::move(generation));
+}
+
+Future<Status> GuardedStore::record_rollback(Generation generation) {
+  generation.set_state(Generation::STATE_ROLLED_BACK);
   Transaction transaction;
   add_conditional_write(transaction, kGenerationKey, generation);
   const Result<Revision> revision = co_await raw_store_.commit(std::move(transaction));

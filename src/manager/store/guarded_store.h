@@ -58,6 +58,10 @@ class GuardedStore final : public MetadataStore {
   // Fails if the node belongs to another cluster. Fails too if etcd lacks a revision that the node
   // has seen, and then records the rollback if the node proves it or a second one claims it.
   Future<Status> verify_position(std::string node_name, proto::MetadataPosition position);
+  // The same for a node whose device has `lost_object`, which etcd lacks as of `history`. It always
+  // fails.
+  Future<Status> report_lost_object(MetadataHistory history, std::string node_name,
+                                    std::string lost_object);
   // The part of verify_position() that applies during a restore.
   Status check_cluster_ids(const std::string& node_name, const proto::MetadataPosition& position);
   std::vector<std::string> list_refused_nodes() const {
@@ -92,6 +96,8 @@ class GuardedStore final : public MetadataStore {
   // Without `node_name`, the position is this manager's own.
   Future<Status> compare_position(MetadataHistory history, std::optional<std::string> node_name,
                                   proto::MetadataPosition position);
+  // `generation` has its witness, and etcd's own revision.
+  Future<Status> record_rollback(proto::GenerationRecord generation);
 
   Future<> follow_store();
   Future<Status> verify_store();

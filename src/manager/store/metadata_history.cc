@@ -18,6 +18,21 @@ std::string make_update_key(std::uint64_t volume_id, std::string_view field_name
   return fmt::format("{}{:016x}/{}", kUpdateKeyPrefix, volume_id, field_name);
 }
 
+std::string make_revocation_update_key(std::string_view name) {
+  return fmt::format("{}revocations/{}", kUpdateKeyPrefix, name);
+}
+
+std::string make_drive_update_key(std::uint64_t drive_id) {
+  return fmt::format("{}drives/{:016x}", kUpdateKeyPrefix, drive_id);
+}
+
+std::uint64_t get_effective_cluster_id(const proto::GenerationRecord& generation) {
+  return generation.state() == proto::GenerationRecord::STATE_ROLLED_BACK &&
+                 generation.witness().cluster_id() != 0
+             ? generation.witness().cluster_id()
+             : generation.cluster_id();
+}
+
 std::string make_deleted_name_key(std::string_view key) {
   return fmt::format("{}deleted/{}", kRefusalKeyPrefix, key);
 }

@@ -30,9 +30,17 @@ inline constexpr std::string_view kUpdateKeyPrefix = "refusal/updates/";
 // histories.
 std::string make_update_key(std::uint64_t volume_id, std::string_view field_name);
 
+// The same for a command about a revoked name or a drive. The value is a revision of the command's
+// generation.
+std::string make_revocation_update_key(std::string_view name);
+std::string make_drive_update_key(std::uint64_t drive_id);
+
 // The result exists if a command has deleted the name or image record `key` in an unverified
 // generation. Its value is a revision of that generation.
 std::string make_deleted_name_key(std::string_view key);
+
+// The cluster of the nodes. An emptied etcd has another id until a restore begins.
+std::uint64_t get_effective_cluster_id(const proto::GenerationRecord& generation);
 
 inline constexpr std::uint64_t kMaxGeneration = kGenerationLimit - 1;
 

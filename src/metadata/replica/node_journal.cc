@@ -90,6 +90,7 @@ NodeJournal::NodeJournal(EventLoop& loop, RpcClient& rpc_client, const ShardOpti
       shard_index_(shard.shard_index),
       incarnation_(shard.incarnation),
       file_(shard.journal_file),
+      revocations_(shard.revocations),
       binding_(shard.cluster_binding),
       options_(std::move(options)),
       replica_sync_time_(loop.get_time()),
@@ -267,6 +268,18 @@ proto::MetadataPosition NodeJournal::make_request_position() const {
     *position.mutable_device() = options_.describe_device();
   }
   return position;
+}
+
+proto::StoredObjects NodeJournal::describe_stored_objects() const {
+  proto::StoredObjects objects;
+  if (options_.list_log_epochs) {
+    const std::map<std::uint64_t, std::uint64_t> epochs = options_.list_log_epochs();
+    objects.mutable_log_epochs()->insert(epochs.begin(), epochs.end());
+  }
+  if (options_.describe_device) {
+    objects.set_max_root_volume_id(options_.describe_device().max_root_volume_id());
+  }
+  return objects;
 }
 
 // The registration shows that a manager has accepted the device's contents.

@@ -47,6 +47,7 @@ class NodeJournal {
   // The same for a manager's request. Returns false unless the position in `payload` shows that the
   // manager's etcd has every revision that this shard has seen.
   bool accept_pushed_view(const proto::VolumeView& view, const BufferList& payload);
+  proto::StoredObjects describe_stored_objects() const;
   // Waits up to a second until the file has what was accepted so far.
   Future<> wait_until_written();
 
@@ -85,6 +86,7 @@ class NodeJournal {
       const PeerIdentity& peer, Message<proto::UpdateReplicaRequest> request);
   Future<> fetch_revision(std::string manager_name, Revision revision);
   Future<> join_restore(std::uint64_t restore_id);
+  proto::MetadataEntry find_newest_revocations() const;
   proto::RestoreReportRequest make_report() const;
   Future<> send_report(Endpoint manager);
 
@@ -94,7 +96,8 @@ class NodeJournal {
   std::uint32_t shard_index_;
   std::uint64_t incarnation_;
   JournalFile* file_;
-  ClusterBinding* binding_;  // Null without a label.
+  const RevocationStore* revocations_;  // May be null.
+  ClusterBinding* binding_;             // Null without a label.
   NodeJournalOptions options_;
   bool is_registered_ = false;
   bool is_device_bound_ = false;
@@ -115,6 +118,7 @@ class NodeJournal {
   TimePoint replica_sync_time_;  // When the replica was last current and the file was writable.
   TimePoint next_sync_time_;
   Duration sync_timeout_ = kSyncInterval;
+  bool was_sync_refused_ = false;
 
   std::string unwritten_frames_;
   bool needs_replacement_ = true;  // The file may end with a torn frame, or frames were dropped.

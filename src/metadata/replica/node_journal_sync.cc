@@ -7,6 +7,7 @@
 
 #include "base/probe.h"
 #include "metadata/replica/node_journal.h"
+#include "metadata/revocations.h"
 #include "rpc/rpc_server.h"
 
 namespace twinblk {
@@ -51,6 +52,9 @@ Future<Status> NodeJournal::sync_with_manager(Endpoint manager) {
     const Revision revision = needs_complete_replica_ ? 0 : replica_position_.revision();
     request.set_replica_revision(std::max(revision, replica_pages_.next_revision()));
   }
+  if (was_sync_refused_ && shard_index_ == 0) {
+    *request.mutable_revocations() = find_newest_revocations();
+  }
   const CallOptions options{.timeout = sync_timeout_};
   const auto response =
       co_await rpc_client_.call<proto::SyncMetadataResponse>(manager, request, options);
@@ -58,6 +62,9 @@ Future<Status> NodeJournal::sync_with_manager(Endpoint manager) {
   const bool is_overdue =
       options_.keeps_replica && response.get_status().get_code() == ErrorCode::kTimeout;
   sync_timeout_ = is_overdue ? std::min(2 * options.timeout, kMaxSyncTimeout) : kSyncInterval;
+  // A silent manager between two refusals does not end the condition.
+  was_sync_refused_ = response.get_status().get_code() == ErrorCode::kRefused ||
+                      (was_sync_refused_ && !response.is_ok());
   CO_RETURN_IF_ERROR(response);
   if (response->body.is_restoring()) {
     // Otherwise the shard has meanwhile learned of a restore that may be a later one.
@@ -183,6 +190,15 @@ Future<> NodeJournal::join_restore(std::uint64_t restore_id) {
   }
 }
 
+proto::MetadataEntry NodeJournal::find_newest_revocations() const {
+  KeyValue entry = replica_.find_entry(kRevocationsKey);
+  if (revocations_ != nullptr && revocations_->get_revision() > entry.revision) {
+    const proto::RevocationRecord record = revocations_->get_record();
+    entry = {kRevocationsKey, record.SerializeAsString(), record.revision()};
+  }
+  return encode_entry(std::move(entry));
+}
+
 proto::RestoreReportRequest NodeJournal::make_report() const {
   proto::RestoreReportRequest report = describe_contents();
   report.set_shard_index(shard_index_);
@@ -190,10 +206,10 @@ proto::RestoreReportRequest NodeJournal::make_report() const {
   for (const auto& [restore_id, contents] : former_contents_) {
     (*report.mutable_former_reports())[restore_id] = contents.report;
   }
-  if (options_.list_log_epochs) {
-    const std::map<std::uint64_t, std::uint64_t> epochs = options_.list_log_epochs();
-    report.mutable_log_epochs()->insert(epochs.begin(), epochs.end());
+  if (shard_index_ == 0) {
+    *report.mutable_revocations() = find_newest_revocations();
   }
+  *report.mutable_log_epochs() = describe_stored_objects().log_epochs();
   if (options_.describe_device) {
     report.set_max_stored_generation(options_.describe_device().max_generation());
   }

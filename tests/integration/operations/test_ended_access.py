@@ -5,6 +5,7 @@ import tomllib
 from pathlib import Path
 
 import grpc
+import pytest
 
 from known_bugs import expect_known_bug
 from local_cluster import MIB, LocalCluster, run_twinblk, wait_until
@@ -69,8 +70,9 @@ def test_manager_keeps_its_revocations_when_it_restarts_on_an_emptied_etcd(
     assert cluster.run_json("certificate", "list-revoked") == [{"name": "former"}]
 
 
+@pytest.mark.parametrize("command", [("metadata", "restore"), ("status",)], ids=" ".join)
 def test_manager_that_missed_a_revocation_refuses_the_name_on_an_emptied_etcd(
-    unstarted_cluster: LocalCluster
+    unstarted_cluster: LocalCluster, command: tuple[str, ...]
 ) -> None:
     cluster = unstarted_cluster
     cluster.start("--managers", 2)
@@ -84,13 +86,44 @@ def test_manager_that_missed_a_revocation_refuses_the_name_on_an_emptied_etcd(
     cluster.start_node("manager0")
     wait_until(lambda: "metadata restore" in cluster.run("status", expected_exit_code=None).stdout,
                "the manager knows of the loss")
-    query = run_twinblk("status", config=config, expected_exit_code=None)
+    wait_until(lambda: "are revoked" in run_twinblk(
+        *command, config=config, expected_exit_code=None).stderr, "the name is refused", 20)
+    assert "metadata restore" in cluster.run("status", expected_exit_code=None).stdout
     cluster.run("metadata", "restore")
     assert "are revoked" in run_twinblk("volume", "delete", "kept", config=config,
                                         expected_exit_code=1).stderr
     assert list_volume_names(cluster) == ["kept"]
-    with expect_known_bug("revoked_admin_restores_metadata"):
-        assert "are revoked" in query.stderr
+
+
+@pytest.mark.parametrize("holder", ["manager0", "host0"])
+def test_refusal_keeps_a_revocation_that_one_node_has_stored(
+    cluster: LocalCluster, holder: str
+) -> None:
+    cluster.create_volume(MIB)
+    backup_path = cluster.directory / "cluster.backup"
+    cluster.run("metadata", "backup", backup_path)
+    cluster.run("certificate", "revoke", "former")
+    wait_until(lambda: any(b"former" in path.read_bytes() for path in
+                           cluster.directory.glob(f"{holder}/*/revocations.pb")), "it is stored")
+    names = list(cluster.get_nodes())
+    cluster.kill_nodes(names)
+    cluster.erase_data_directory("etcd0")
+    for pattern in ("*/*/revocations.pb", "*/*/metadata-*.journal"):
+        for path in cluster.directory.glob(pattern):
+            if path.parent.parent.name != holder:
+                path.unlink()
+    for name in names:
+        cluster.start_node(name)
+    assert cluster.run_json("metadata", "restore", backup_path)["refused_volumes"]
+    assert cluster.run_json("certificate", "list-revoked") == [{"name": "former"}]
+
+
+def test_manager_can_be_revoked(unstarted_cluster: LocalCluster) -> None:
+    unstarted_cluster.start("--managers", 2)
+    revocation = unstarted_cluster.run("certificate", "revoke", "manager1", expected_exit_code=None)
+    assert revocation.returncode == 0 or "replace the certificate authority" in revocation.stderr
+    with expect_known_bug("manager_cannot_be_revoked"):
+        assert revocation.returncode == 0
 
 
 def test_name_that_only_the_stored_list_has_is_reinstated(cluster: LocalCluster) -> None:

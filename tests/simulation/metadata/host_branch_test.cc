@@ -83,9 +83,19 @@ TEST_F(HostBranchRestoreTest, DeletedVolumeStaysDeleted) {
 TEST_F(HostBranchRestoreTest, VolumeWhoseIdBothBranchesAllocatedIsRefused) {
   roll_back_after([this] {
     create_unconfirmed_volume("first");
+    std::map<SimulatedDevice*, SimulatedDevice::Snapshot> drives;
+    for (SimulatedNode* node : cluster.list_nodes(NodeType::kStorage)) {
+      for (const std::unique_ptr<SimulatedDevice>& device : node->devices) {
+        drives[device.get()] = device->take_snapshot();
+      }
+    }
     VolumeWorkload first(cluster, "first", {});
     run_with_temporary_replicas(
         [&] { ASSERT_OK(run_step("attach", first.change_attachment("host1", kProgressTimeout))); });
+    // Its root would show the rollback before the id is allocated again.
+    for (auto& [device, contents] : drives) {
+      device->restore_snapshot(std::move(contents));
+    }
   });
   create_spare_volume("second");
   resume_and_restore();

@@ -1,6 +1,7 @@
 // I21: a node can prove a rollback of etcd, but cannot invent one.
 
 #include "metadata/replica/metadata_replica.h"
+#include "support/checkers/targets/target_check.h"
 #include "support/cluster/restore_fixture.h"
 
 namespace twinblk {
@@ -75,6 +76,34 @@ TEST_F(RollbackClaimTest, JournalsOfAnEarlierReleaseNeedTwoWitnesses) {
   expect_only_node_refused("host2");
   start_without_proofs("storage0");
   expect_rollback_reported();
+}
+
+TEST_F(RollbackClaimTest, NodesOfAClusterThatStartedFromABackupAreNoWitnesses) {
+  take_backups();
+  const std::vector<SimulatedNode*> original_nodes = cluster.list_nodes();
+  std::vector<std::string> lost_nodes;
+  for (const SimulatedNode* node : original_nodes) {
+    if (node->type != NodeType::kManager) {
+      lost_nodes.push_back(node->name);
+    }
+  }
+  crash_nodes(NodeType::kHost);
+  crash_nodes(NodeType::kStorage);
+  const KeyValueList original_etcd = cluster.get_metadata_server().read_prefix("");
+  replace_etcd(make_empty_etcd(), {NodeType::kManager});
+  cluster.add_node(NodeType::kStorage, "rack0");
+  simulator.run_for(3s);
+  ASSERT_OK(get_status(restore_backup(lost_nodes)));
+  simulator.run_for(3s);
+
+  replace_etcd(original_etcd, {NodeType::kManager});
+  for (const std::string& name : lost_nodes) {
+    cluster.start_node(cluster.get_node(name));
+  }
+  simulator.run_for(10s);
+  const bool is_stopped = simulator.run_until_ready(cluster.get_status())->is_restore_needed();
+  expect_at_most("stopped_cluster_count", is_stopped ? 1 : 0, 0,
+                 ExpectedFailure{.regression_limit = 1});
 }
 
 }  // namespace

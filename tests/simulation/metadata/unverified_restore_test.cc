@@ -376,6 +376,7 @@ TEST_F(UnverifiedRestoreTest, RestoreDoesNotWaitForAHostThatWasRemovedMeanwhile)
   cluster.crash_node(cluster.get_node("host3"), CrashMode::kProcessKill);
   api::RemoveNodeRequest request;
   request.set_name("host3");
+  request.set_accept_rollback_risk(true);
   ASSERT_OK(get_status(call_manager(&Manager::remove_node, request)));
   ASSERT_OK(get_status(restore_backup()));
 }

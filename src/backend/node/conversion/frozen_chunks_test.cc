@@ -9,6 +9,7 @@
 #include "backend/node/conversion/device_freeze.h"
 #include "backend/node/conversion/frozen_chunk_service.h"
 #include "backend/node/store/device_store_fixture.h"
+#include "support/checkers/targets/target_check.h"
 
 namespace twinblk::conversion {
 namespace {
@@ -267,6 +268,14 @@ TEST_F(FrozenChunksTest, LostWriteOfFirstReleaseIsDetected) {
   EXPECT_EQ(read_blocks({0, 1}), "unreadable");
 }
 
+// A released version has rebuilt the second replica from the first, which had lost the write.
+TEST_F(FrozenChunksTest, LostWriteOfFirstReleaseIsDetectedWithoutItsOnlyHolder) {
+  freeze_weak_block("aab");
+  servers[2].stop_serving();
+  expect_at_most("stale_block_count", read_blocks({0, 1}) == "a" ? 1 : 0, 0,
+                 ExpectedFailure{.regression_limit = 1});
+}
+
 class WeakBlockTest : public FrozenChunksTest, public ::testing::WithParamInterface<std::size_t> {};
 INSTANTIATE_TEST_SUITE_P(Servers, WeakBlockTest, ::testing::Values(0, 1, 2));
 
@@ -348,6 +357,24 @@ TEST_F(FrozenChunksTest, UnverifiedGroupNeedsEveryCompleteReplica) {
   EXPECT_EQ(read_blocks({0, 1}), "b");
   servers[2].stop_serving();
   EXPECT_EQ(read_blocks({0, 1}), "waiting");
+}
+
+TEST_F(FrozenChunksTest, UnverifiedGroupAwaitsOneInSyncDevice) {
+  write_block(0, 1, "aaa");
+  write_checkpoints();
+  const SimulatedDevice::Snapshot original_pages = servers[0].builder.get_pages();
+  group.mutable_replicas(2)->set_state(Replica::EVICTED);
+  group.set_is_unverified(true);
+  for (std::size_t index = 0; index < 2; ++index) {
+    servers[index].builder = TestStoreBuilder(kSizeBytes, kGeometry, /*format_id=*/99);
+  }
+  write_checkpoints();
+  freeze_servers();
+  EXPECT_THAT(list_nodes_of_awaited_devices(map, record), ElementsAre("storage0", "storage1"));
+  servers[0].device.restore_snapshot(original_pages);
+  restart_server(servers[0]);
+  record_inventory(0);
+  EXPECT_THAT(list_nodes_of_awaited_devices(map, record), ElementsAre());
 }
 
 TEST_F(FrozenChunksTest, LostGroupRecoversWhenItsDeviceReturnsAfterTheFreeze) {

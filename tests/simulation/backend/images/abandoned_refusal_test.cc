@@ -2,6 +2,7 @@
 
 #include "journal_loss_fixture.h"
 #include "manager/store/metadata_history.h"
+#include "support/checkers/targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -55,6 +56,20 @@ TEST_F(AbandonedRefusalTest, RestoreDoesNotAbandonItsOwnRefusal) {
   restore_request.clear_abandon_refusals();
   EXPECT_EQ(restore_backup(), 1);
   ASSERT_NO_FATAL_FAILURE(lift_refusal());
+}
+
+TEST_F(AbandonedRefusalTest, DeletedParentOfAnAbandonedCloneIsFreed) {
+  start_cluster();
+  create_snapshot("source@s");
+  take_backup();
+  attach_new_clone("clone", "source@s");
+  ASSERT_NO_FATAL_FAILURE(refuse_volumes());
+  restore_request.set_abandon_refusals(true);
+  restore_backup();
+  apply_command(&Manager::delete_volume, "source");
+  simulator.run_for(120s);
+  expect_at_most("hidden_record_count", static_cast<double>(read_volume_records(*cluster).size()),
+                 0, ExpectedFailure{.regression_limit = 1});
 }
 
 }  // namespace

@@ -1,11 +1,10 @@
 // Chains of clones, their references (B10) and their capabilities (I23).
 
 #include "backend/api/layered_volume.h"
-#include "clone_fixture.h"
+#include "journal_loss_fixture.h"
 #include "metadata/lease/capability_fetcher.h"
 #include "proto/stripe_root_service.pb.h"
 #include "proto/stripe_unit.pb.h"
-#include "support/checkers/targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -280,7 +279,7 @@ TEST_F(CloneTest, CollectedParentIsReadWithoutManagersAndOneStorageNode) {
 }
 
 // Sends requests about "source" with the certificate of host1.
-class ParentAccessTest : public CloneFixture {
+class ParentAccessTest : public JournalLossFixture {
  protected:
   void SetUp() override {
     start_cluster();
@@ -310,6 +309,13 @@ class ParentAccessTest : public CloneFixture {
     cluster->crash_node(cluster->get_node("storage0"), CrashMode::kProcessKill);
     cluster->start_node(cluster->get_node("storage0"));
     simulator.run_for(2s);
+  }
+
+  void store_unreadable_record(const std::string& key) {
+    SimulatedMetadataStore store(cluster->get_metadata_server(), cluster->get_operator_loop());
+    Transaction transaction{.mutations = {{key, "unreadable"}}};
+    require_success(simulator.run_until_ready(store.commit(std::move(transaction))).get_status());
+    simulator.run_for(6s);
   }
 
   // `end_access` ends what the host's reader capability depends on.
@@ -376,20 +382,56 @@ TEST_F(ParentAccessTest, I23CapabilityOfADeletedCloneIsRefusedAfterAStorageNodeR
   expect_lasting_denial([this] { delete_volume("clone"); });
 }
 
-// While a record is unreadable or a restore is unproven, a running clone may lack its record.
 TEST_F(ParentAccessTest, I23CapabilityOfADeletedCloneIsRefusedWhileTheMetadataIsIncomplete) {
   attach_new_clone("clone", "base", "host1");
   ASSERT_EQ(fetch_capability(), ErrorCode::kOk);
   delete_volume("clone");
   simulator.run_for(6s);
-  SimulatedMetadataStore store(cluster->get_metadata_server(), cluster->get_operator_loop());
-  Transaction transaction{.mutations = {{make_volume_key(source_id + 1000), "unreadable"}}};
-  ASSERT_TRUE(simulator.run_until_ready(store.commit(std::move(transaction))).is_ok());
-  simulator.run_for(6s);
+  store_unreadable_record(make_volume_key(source_id + 1000));
   EXPECT_TRUE(is_denied<proto::ReadUnitRequest>());
   restart_storage_node();
-  expect_at_least("is_denied_after_restart", is_denied<proto::ReadUnitRequest>() ? 1 : 0, 1,
-                  ExpectedFailure{});
+  EXPECT_TRUE(is_denied<proto::ReadUnitRequest>());
+}
+
+TEST_F(ParentAccessTest, I23CapabilityOfACloneWithAnUnreadableRecordRemainsValid) {
+  attach_new_clone("clone", "base", "host1");
+  ASSERT_EQ(fetch_capability(), ErrorCode::kOk);
+  store_unreadable_record(make_volume_key(apply_command(&Manager::show_volume, "clone").id()));
+  EXPECT_FALSE(is_denied<proto::ReadUnitRequest>());
+  restart_managers();
+  restart_storage_node();
+  EXPECT_FALSE(is_denied<proto::ReadUnitRequest>());
+}
+
+TEST_F(ParentAccessTest, I23CapabilityOfADeletedCloneIsRefusedWhileAnExportIsUnreadable) {
+  attach_new_clone("clone", "base", "host1");
+  ASSERT_EQ(fetch_capability(), ErrorCode::kOk);
+  delete_volume("clone");
+  store_unreadable_record("snapshot_exports/host1/source@s");
+  restart_storage_node();
+  EXPECT_TRUE(is_denied<proto::ReadUnitRequest>());
+}
+
+TEST_F(ParentAccessTest, I23CapabilityOfAnExportWithAnUnreadableRecordRemainsValid) {
+  create_snapshot("source@s");
+  auto attachment = make_request<admin::v1::AttachSnapshotRequest>("source@s");
+  attachment.set_host("host1");
+  require_success(run_command(&Manager::attach_snapshot, attachment).get_status());
+  ASSERT_EQ(fetch_capability(), ErrorCode::kOk);
+  store_unreadable_record("snapshot_exports/host1/source@s");
+  EXPECT_FALSE(is_denied<proto::ReadUnitRequest>());
+  restart_managers();
+  restart_storage_node();
+  EXPECT_FALSE(is_denied<proto::ReadUnitRequest>());
+}
+
+TEST_F(ParentAccessTest, I23CapabilityOfADeletedCloneIsRefusedWhileARestoreIsUnproven) {
+  take_backup();
+  attach_new_clone("clone", "base", "host1");
+  ASSERT_EQ(fetch_capability(), ErrorCode::kOk);
+  delete_volume("clone");
+  ASSERT_NO_FATAL_FAILURE(refuse_volumes());
+  EXPECT_TRUE(is_denied<proto::ReadUnitRequest>());
 }
 
 TEST_F(ParentAccessTest, I23ReaderCapabilityThatNoManagerSignedIsUseless) {

@@ -123,6 +123,16 @@ TEST_F(JournalLossTest, HostWithTheLogOfAnUnlistedVolumeIsNeitherDrainedNorRemov
   const auto removal =
       run_command(&Manager::remove_node, make_request<api::RemoveNodeRequest>("host1"));
   EXPECT_EQ(removal.get_status().get_code(), ErrorCode::kFailedPrecondition);
+
+  cluster->crash_node(cluster->get_node("host1"), CrashMode::kProcessKill);
+  const auto silent_drain =
+      run_command(&Manager::drain_node, make_request<api::DrainNodeRequest>("host1"));
+  EXPECT_THAT(silent_drain.get_status().get_message(), testing::HasSubstr("does not answer"));
+  auto request = make_request<api::RemoveNodeRequest>("host1");
+  EXPECT_EQ(run_command(&Manager::remove_node, request).get_status().get_code(),
+            ErrorCode::kFailedPrecondition);
+  request.set_accept_rollback_risk(true);
+  ASSERT_OK(get_status(run_command(&Manager::remove_node, request)));
 }
 
 }  // namespace

@@ -1,0 +1,167 @@
+// The conversion, with injected records of a released version and a mock of its chunk store.
+
+#include "backend/conversion/freeze_record.h"
+#include "clone_fixture.h"
+#include "manager/conversion/conversion_keys.h"
+#include "manager/store/image_table.h"
+#include "metadata/manager_client.h"
+#include "rpc/rpc_server.h"
+#include "support/checkers/targets/target_check.h"
+
+namespace twinblk {
+namespace {
+
+class ConversionTest : public CloneFixture {
+ protected:
+  static constexpr std::uint64_t kMapId = 5;
+  static constexpr std::uint32_t kChunkBlockCount = 1024;
+
+  void SetUp() override {
+    start_cluster();
+    unlisted_id = apply_command(&Manager::show_volume, "source").id() + 1000;
+    map.set_format_version(conversion::kFrozenPlacementVersion);
+    map.set_map_id(kMapId);
+    map.set_chunk_size_bytes(kChunkBlockCount * kBlockSize);
+    map.set_group_count(1);
+    map.add_groups();
+    freeze = conversion::create_freeze_record(map, /*is_restored=*/false);
+    freeze.set_format_version(kRecordFormatVersion);
+    freeze.set_is_frozen(true);
+    freeze.set_end_object_id(unlisted_id + 10);
+  }
+
+  void store_values(std::vector<Transaction::Mutation> mutations) {
+    SimulatedMetadataStore store(cluster->get_metadata_server(), cluster->get_operator_loop());
+    require_success(
+        simulator.run_until_ready(store.commit({.mutations = std::move(mutations)})).get_status());
+  }
+
+  // Stores `map` and `freeze` together with `mutation`.
+  void start_conversion(Transaction::Mutation mutation) {
+    store_values({{conversion::kChunkPlacementKey, map.SerializeAsString()},
+                  {conversion::kFreezeRecordKey, freeze.SerializeAsString()},
+                  std::move(mutation)});
+    simulator.run_for(2s);
+  }
+
+  // Gives "source" an ancestor without a record, as the salvage after a refusal does.
+  void add_unlisted_ancestor() {
+    apply_command(&Manager::detach_volume, "source");
+    simulator.run_for(10s);
+    proto::VolumeRecord record = read_volume_records(*cluster).at(0);
+    record.clear_revision();
+    record.mutable_parent()->set_volume_id(unlisted_id);
+    store_values({{make_volume_key(record.id()), record.SerializeAsString()}});
+  }
+
+  bool is_object_released(std::uint64_t object_id) {
+    SimulatedEventLoop& loop = cluster->get_operator_loop();
+    SimulatedNetwork network(cluster->get_fabric(), loop, {"storage0", "storage"});
+    RpcClient client(loop, network);
+    ManagerClient manager(loop, client, cluster->get_manager_endpoints());
+    proto::GetConversionProgressRequest request;
+    request.set_map_id(kMapId);
+    request.add_object_ids(object_id);
+    const auto progress =
+        simulator.run_until_ready(manager.call<proto::ConversionProgress>(request, kTimeout));
+    require_success(progress.get_status());
+    return progress->converted_block_counts(0) != 0;
+  }
+
+  // Every block of the mock has data.
+  Message<proto::FrozenBlocks> read_chunk(const proto::ReadFrozenChunkRequest& request) {
+    Message<proto::FrozenBlocks> response;
+    proto::FrozenBlocks::Run& run = *response.body.add_runs();
+    run.set_block_count(request.block_count());
+    run.set_kind(proto::FrozenBlocks::DATA);
+    run.set_epoch(1);
+    if (!request.omits_data()) {
+      read_chunk_indexes.push_back(request.first_block() / kChunkBlockCount);
+      Buffer bytes = Buffer::allocate(request.block_count() * kBlockSize);
+      std::ranges::fill(bytes.get_mutable_bytes(), std::byte{7});
+      const BlockData data = BlockData::from_bytes(bytes);
+      response.body.mutable_checksums()->Add(data.checksums.begin(), data.checksums.end());
+      response.payload = {bytes};
+    }
+    return response;
+  }
+
+  proto::ChunkPlacement map;
+  proto::FreezeRecord freeze;
+  std::uint64_t unlisted_id = 0;
+  std::vector<std::uint64_t> read_chunk_indexes;
+};
+
+TEST_F(ConversionTest, AbandonedRefusalReleasesAnUnlistedObject) {
+  start_conversion({kAbandonedObjectsKey, "1"});
+  EXPECT_TRUE(is_object_released(unlisted_id));
+}
+
+TEST_F(ConversionTest, AbandonedRefusalKeepsTheUnlistedAncestorsOfAVolume) {
+  add_unlisted_ancestor();
+  start_conversion({kAbandonedObjectsKey, "1"});
+  EXPECT_FALSE(is_object_released(unlisted_id));
+}
+
+// No root names the object, but the managers do not read the roots of unlisted ancestors.
+TEST_F(ConversionTest, AbandonedRefusalReleasesAnObjectThatIsNoAncestor) {
+  add_unlisted_ancestor();
+  start_conversion({kAbandonedObjectsKey, "1"});
+  expect_at_least("released_object_count", is_object_released(unlisted_id + 1) ? 1 : 0, 1,
+                  ExpectedFailure{.regression_limit = 0});
+}
+
+// Each chunk can then be freed before the next one is copied.
+TEST_F(ConversionTest, ImageIsCopiedOneChunkAfterAnother) {
+  SimulatedEventLoop& loop = cluster->get_operator_loop();
+  SimulatedNetwork network(cluster->get_fabric(), loop, {"released", "storage"});
+  RpcServer server(loop);
+  server.register_method<proto::ReadFrozenChunkRequest, proto::FrozenBlocks>(
+      {"host"}, [this](const PeerIdentity& /*peer*/, const auto& request) {
+        return Future<Result<Message<proto::FrozenBlocks>>>::make_ready(read_chunk(request.body));
+      });
+  server.start(*network.listen("released:1"));
+  proto::FreezeRecord::Source& source = *freeze.add_sources();
+  source.set_node_name("released");
+  source.set_address("released:1");
+  proto::FreezeRecord::Variant& variant = *freeze.mutable_groups(0)->add_variants();
+  variant.set_is_complete(true);
+  variant.add_source_indexes(0);
+  proto::ImageRecord image;
+  image.set_format_version(kRecordFormatVersion);
+  image.set_is_complete(true);
+  image.mutable_image()->set_id(unlisted_id);
+  image.mutable_image()->set_name("base");
+  image.mutable_image()->set_size_bytes(std::uint64_t{4} * kChunkBlockCount * kBlockSize);
+  image.mutable_image()->set_stripe_exponents("\x02");
+
+  start_conversion({make_image_key("base"), image.SerializeAsString()});
+  simulator.run_for(30s);
+
+  const auto duplicates = std::ranges::unique(read_chunk_indexes);
+  read_chunk_indexes.erase(duplicates.begin(), duplicates.end());
+  EXPECT_THAT(read_chunk_indexes, testing::ElementsAre(0, 1, 2, 3));
+}
+
+TEST_F(ConversionTest, RestoredMapIsNotFrozenWithoutAnInSyncDeviceOfEachGroup) {
+  proto::ChunkPlacement::Shard& shard = *map.add_shards();
+  shard.set_node_name("storage0");
+  shard.set_format_id(77);
+  map.mutable_groups(0)->set_is_unverified(true);
+  map.mutable_groups(0)->add_replicas()->set_state(proto::ChunkPlacement::Replica::IN_SYNC);
+  store_values({{conversion::kChunkPlacementKey, map.SerializeAsString()}});
+  const auto is_frozen = [this] {
+    simulator.run_for(5s);
+    const KeyValue entry = cluster->get_metadata_server().read_key(conversion::kFreezeRecordKey);
+    return parse_record<proto::FreezeRecord>(entry)->is_frozen();
+  };
+  EXPECT_FALSE(is_frozen());
+
+  auto removal = make_request<admin::v1::RemoveNodeRequest>("storage0");
+  removal.set_accept_rollback_risk(true);
+  require_success(run_command(&Manager::remove_node, removal).get_status());
+  EXPECT_TRUE(is_frozen());
+}
+
+}  // namespace
+}  // namespace twinblk
