@@ -131,6 +131,18 @@ Future<Status> Operation::replicate_changes() {
   co_return co_await durable;
 }
 
+Future<Status> Operation::confirm_answer() {
+  if (!context.has_metadata_replicas || !context.store.is_term_recent()) {
+    co_return Status();
+  }
+  // The poll records a rollback in etcd, and the synchronization brings that to this manager.
+  const Status status = co_await context.replicas.check_recent_term();
+  if (status.is_ok()) {
+    std::ignore = co_await context.cache.synchronize();
+  }
+  co_return context.store.check_state();
+}
+
 Future<Status> Operation::confirm_allocation() {
   pending_step = "fewer than half of the storage nodes that replicate the metadata have answered";
   return context.has_metadata_replicas ? context.replicas.confirm_history()

@@ -61,6 +61,9 @@ class Operation {
   Future<Status> wait_before_retry(Status error);
   // Call it before a command that may have changed a record succeeds.
   Future<Status> replicate_changes();
+  // Call it before any other answer. It fails if the answer came from a rolled-back etcd, which the
+  // nodes may not have reported yet.
+  Future<Status> confirm_answer();
   // Call it before a write to the backend under a new id; see ReplicaQuorum::confirm_history().
   Future<Status> confirm_allocation();
   Status make_timeout_error(Duration timeout) const;
@@ -129,6 +132,9 @@ Future<Result<Response>> repeat_attempt(Operation& operation, Attempt<Request, R
       status = response.get_status();
       if (status.is_ok() && !kIsQuery<Request>) {
         status = co_await operation.replicate_changes();
+      } else {
+        const Status confirmation = co_await operation.confirm_answer();
+        CO_RETURN_IF_ERROR(confirmation);
       }
       if (status.is_ok()) {
         co_return std::move(response);
