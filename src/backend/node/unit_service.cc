@@ -223,7 +223,6 @@ UnitService::Reply<proto::WriteUnitResponse> UnitService::write_unit(
   co_return std::move(response);
 }
 
-// Any storage peer may read, because its sweep reads the checkpoints in other groups.
 UnitService::Reply<proto::ReadUnitResponse> UnitService::read_unit(
     ServedDrive& drive, const PeerIdentity& peer, Message<proto::ReadUnitRequest> request) {
   const TimePoint arrival_time = context_.loop.get_time();
@@ -231,6 +230,7 @@ UnitService::Reply<proto::ReadUnitResponse> UnitService::read_unit(
   DeviceStore& store = drive.get_store();
   const Result<UnitDescriptor> unit = find_requested_unit(store, body);
   CO_RETURN_IF_ERROR(unit);
+  CO_RETURN_IF_ERROR(check_group_peer(peer, unit->group_id));
   const Result<std::uint64_t> page_count = validate_runs(body, *unit);
   CO_RETURN_IF_ERROR(page_count);
   drive.record_host_read(peer.role == "host" ? *page_count * kBlockSize : 0);

@@ -26,7 +26,8 @@ struct ReplicaCaller {
   // Makes one attempt, and refreshes the directory if the replica has a newer group.
   template <typename Response, typename Request>
   Future<Result<Response>> call_replica(Request request) const {
-    const DriveId drive_id{request.replica().drive_id()};
+    const std::uint64_t relay_id = request.replica().relay_drive_id();
+    const DriveId drive_id{relay_id != 0 ? relay_id : request.replica().drive_id()};
     if (groups.find_drive(drive_id) == nullptr) {
       groups.request_refresh();
       co_return make_error(ErrorCode::kUnavailable, "drive_id={:x} is unknown", drive_id);

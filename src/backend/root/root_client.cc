@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -21,6 +22,8 @@ constexpr Duration kRollbackRetryDelay = 2 * kRootRefreshInterval;
 constexpr Duration kRollbackWarningInterval = 30s;
 // A reader of a snapshot waits this long for all members before it takes the root of any one.
 constexpr Duration kAllMembersTimeout = 20ms;
+// The replicas usually learn a new version of their group well within this time.
+constexpr Duration kOlderVersionDelay = 2s;
 
 // Every authoritative replica has each completed commit, so the lowest of their roots is new
 // enough. `responses` has an authoritative one.
@@ -150,7 +153,7 @@ class ReplicatedRootRegister final : public RootRegister {
     proto::ReadRootRequest request = make_read(pin_id);
     request.set_accepts_older_version(true);
     const proto::StripeGroup group = co_await wait_for_group();
-    RootRound round(caller_, group, request);
+    RootRound round(caller_, relayed_ids_, group, request);
     co_await wait_for_any(round.get_result());
   }
 
@@ -207,7 +210,7 @@ class ReplicatedRootRegister final : public RootRegister {
                                               RootVersion known_version) {
     for (Backoff backoff(kRootRefreshInterval, 1min);;) {
       const proto::StripeGroup group = co_await wait_for_group();
-      RootRound round(caller_, group, request);
+      RootRound round(caller_, relayed_ids_, group, request);
       Future<> timer = caller_.loop.sleep_for(backoff.take_delay());
       while (!timer.is_ready()) {
         Future<> response = round.wait_for_response();
@@ -312,7 +315,18 @@ class ReplicatedRootRegister final : public RootRegister {
         const Status status = co_await commit_check_();
         CO_RETURN_IF_ERROR(status);
       }
-      Result<Responses> responses = co_await call_version(group, conditional);
+      Future<Result<Responses>> call = call_version(group, conditional);
+      Future<> older_commit;
+      if (is_acquired_ && predecessor_group_.version() < group.version()) {
+        older_commit = commit_under_older_version(conditional);
+      }
+      co_await wait_for_any(call, older_commit);
+      uses_older_version_ = !call.is_ready();
+      if (uses_older_version_) {
+        co_return true;
+      }
+      older_commit = {};
+      Result<Responses> responses = call.take_value();
       CO_RETURN_IF_ERROR(responses);
       if (responses->empty()) {
         continue;
@@ -331,8 +345,30 @@ class ReplicatedRootRegister final : public RootRegister {
       }
       if (!responses->empty()) {
         record_pins(*responses, {epoch_, request.commit_number()});
-        predecessor_replicas_ = list_replicas(group, {proto::GroupMember::IN_SYNC});
+        predecessor_group_ = group;
         co_return true;
+      }
+    }
+  }
+
+  // Completes once all active members of the previous commit's version have stored `request`. Only
+  // this holder may have obtained a newer version before the managers failed. A replica refuses the
+  // older one as soon as it knows another, so this equals the commit of a holder that knows less.
+  Future<> commit_under_older_version(proto::UpdateRootRequest request) {
+    const auto is_lacking = [&request](const proto::RootSlotResponse& response) {
+      return lacks_predecessor(response.slot(), request);
+    };
+    for (Duration delay = uses_older_version_ ? 0s : kOlderVersionDelay;;
+         delay = kRootRefreshInterval) {
+      co_await caller_.loop.sleep_for(delay);
+      RootRound round(caller_, relayed_ids_, predecessor_group_, request);
+      const Result<Responses> responses = co_await round.get_result();
+      if (responses.is_ok() && can_commit_roots(predecessor_group_, caller_.groups) &&
+          std::ranges::any_of(*responses, &proto::RootSlotResponse::is_authoritative) &&
+          std::ranges::none_of(*responses, is_lacking)) {
+        COUNT_PROBE("stripe_root.committed_under_older_version");
+        record_pins(*responses, {epoch_, request.commit_number()});
+        co_return;
       }
     }
   }
@@ -343,7 +379,9 @@ class ReplicatedRootRegister final : public RootRegister {
       return std::ranges::count(group.members(), replica.drive_id(),
                                 &proto::GroupMember::drive_id) > 0;
     };
-    if (is_acquired_ && std::ranges::none_of(predecessor_replicas_, is_member)) {
+    if (is_acquired_ &&
+        std::ranges::none_of(list_replicas(predecessor_group_, {proto::GroupMember::IN_SYNC}),
+                             is_member)) {
       return make_error(ErrorCode::kFenced,
                         "volume_id={}: root group_id={:x} has lost every drive that had the root",
                         volume_id_, group_id_);
@@ -375,7 +413,7 @@ class ReplicatedRootRegister final : public RootRegister {
   template <typename Request>
   Future<Result<Responses>> call_version(const proto::StripeGroup& group, Request request) {
     for (Backoff backoff = kReplicaBackoff; is_usable_version(group);) {
-      RootRound round(caller_, group, request);
+      RootRound round(caller_, relayed_ids_, group, request);
       Result<Responses> responses = co_await round.get_result();
       if (!responses.is_ok() || responses->empty() ||
           (std::ranges::any_of(*responses, &proto::RootSlotResponse::is_authoritative) &&
@@ -406,7 +444,9 @@ class ReplicatedRootRegister final : public RootRegister {
   WriterId writer_id_{};
   std::function<Future<Status>()> commit_check_;
   std::uint64_t commit_number_ = 0;
-  std::vector<proto::RootReplicaAddress> predecessor_replicas_;
+  proto::StripeGroup predecessor_group_;  // The version under which its last root was stored.
+  bool uses_older_version_ = false;       // The directory had a newer one then.
+  std::set<DriveId> relayed_ids_;
   bool is_acquired_ = false;
   bool has_silent_member_ = false;  // The latest read_snapshot_root() did not wait for some member.
   bool may_be_rolled_back_ = false;

@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kSlowReplicaDelay = 2 * kRootRefreshInterval;
 constexpr int kSlowLatencyFactor = 2;
+// The managers evict a silent replica sooner, unless several links are broken.
+constexpr Duration kRelayDelay = std::chrono::seconds(3);
 
 Status validate_response(const proto::ReadRootRequest& request, const proto::RootSlot& slot) {
   if (slot.volume_id() != request.volume_id()) {
@@ -40,15 +42,15 @@ Status validate_response(const proto::UpdateRootRequest& request, const proto::R
 
 }  // namespace
 
-RootRound::RootRound(ReplicaCaller caller, const proto::StripeGroup& group,
-                     const proto::ReadRootRequest& request)
-    : caller_(caller), group_(group) {
+RootRound::RootRound(ReplicaCaller caller, std::set<DriveId>& relayed_ids,
+                     const proto::StripeGroup& group, const proto::ReadRootRequest& request)
+    : caller_(caller), relayed_ids_(relayed_ids), group_(group) {
   start_calls(request);
 }
 
-RootRound::RootRound(ReplicaCaller caller, const proto::StripeGroup& group,
-                     const proto::UpdateRootRequest& request)
-    : caller_(caller), group_(group) {
+RootRound::RootRound(ReplicaCaller caller, std::set<DriveId>& relayed_ids,
+                     const proto::StripeGroup& group, const proto::UpdateRootRequest& request)
+    : caller_(caller), relayed_ids_(relayed_ids), group_(group) {
   start_calls(request);
 }
 
@@ -62,6 +64,7 @@ void RootRound::start_calls(Request request) {
   for (const proto::RootReplicaAddress& replica : replicas) {
     *request.mutable_replica() = replica;
     tasks_.add_task(repeat_call(request));
+    tasks_.add_task(repeat_relayed_call(request));
   }
   witness_id_ = DriveId{replicas[caller_.loop.generate_random() % replicas.size()].drive_id()};
   tasks_.add_task(watch_version());
@@ -71,32 +74,72 @@ void RootRound::start_calls(Request request) {
 template <typename Request>
 Future<> RootRound::repeat_call(Request request) {
   const DriveId drive_id{request.replica().drive_id()};
-  Backoff backoff = kReplicaBackoff;
-  while (true) {
-    const TimePoint start_time = caller_.loop.get_time();
-    Result<proto::RootSlotResponse> response =
-        co_await caller_.call_replica<proto::RootSlotResponse>(request);
-    const Status status =
-        response.is_ok() ? validate_response(request, response->slot()) : response.get_status();
-    const ErrorCode code = status.get_code();
-    if (code == ErrorCode::kFenced || code == ErrorCode::kInvalidArgument ||
-        code == ErrorCode::kRefused) {
-      promise_.set_value(status);
+  for (Backoff backoff = kReplicaBackoff;;) {
+    co_await call_member(request);
+    if (!last_errors_.contains(drive_id) || has_failed_) {
       co_return;
     }
-    if (status.is_ok()) {
-      responses_.push_back(*std::move(response));
-      response_arrived_.notify_all();
-      last_errors_.erase(drive_id);
-      witness_id_ = drive_id;
-      response_latency_ = caller_.loop.get_time() - start_time;
-      if (last_errors_.empty()) {
-        promise_.set_value(responses_);
-      }
-      co_return;
-    }
-    last_errors_[drive_id] = code;
     co_await caller_.loop.sleep_for(backoff.take_delay());
+  }
+}
+
+template <typename Request>
+Future<> RootRound::repeat_relayed_call(Request request) {
+  const DriveId drive_id{request.replica().drive_id()};
+  if (!relayed_ids_.contains(drive_id)) {
+    co_await caller_.loop.sleep_for(kRelayDelay);
+  }
+  while (reachable_ids_.empty()) {
+    co_await response_arrived_.wait();
+  }
+  Backoff backoff = kReplicaBackoff;
+  for (std::size_t count = 0; last_errors_.contains(drive_id) && !has_failed_; ++count) {
+    request.mutable_replica()->set_relay_drive_id(
+        to_integer(reachable_ids_[count % reachable_ids_.size()]));
+    co_await call_member(request);
+    co_await caller_.loop.sleep_for(backoff.take_delay());
+  }
+}
+
+template <typename Request>
+Future<> RootRound::call_member(Request request) {
+  const DriveId drive_id{request.replica().drive_id()};
+  const bool is_relayed = request.replica().relay_drive_id() != 0;
+  const TimePoint start_time = caller_.loop.get_time();
+  Result<proto::RootSlotResponse> response =
+      co_await caller_.call_replica<proto::RootSlotResponse>(request);
+  const Status status =
+      response.is_ok() ? validate_response(request, response->slot()) : response.get_status();
+  const ErrorCode code = status.get_code();
+  if (!last_errors_.contains(drive_id)) {
+    co_return;  // Its other call was first.
+  }
+  if (code == ErrorCode::kFenced || code == ErrorCode::kInvalidArgument ||
+      code == ErrorCode::kRefused) {
+    has_failed_ = true;
+    promise_.set_value(status);
+    co_return;
+  }
+  if (!status.is_ok()) {
+    if (!is_relayed) {
+      last_errors_[drive_id] = code;
+    }
+    co_return;
+  }
+  if (is_relayed) {
+    COUNT_PROBE("stripe_root.request_relayed");
+    relayed_ids_.insert(drive_id);
+  } else {
+    relayed_ids_.erase(drive_id);
+    reachable_ids_.push_back(drive_id);
+    witness_id_ = drive_id;
+    response_latency_ = caller_.loop.get_time() - start_time;
+  }
+  responses_.push_back(*std::move(response));
+  last_errors_.erase(drive_id);
+  response_arrived_.notify_all();
+  if (last_errors_.empty()) {
+    promise_.set_value(responses_);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "backend/root/replica_calls.h"
@@ -20,11 +21,14 @@ inline RootVersion get_response_version(const proto::RootSlotResponse& response)
 
 // One request to every in-sync and joining member of one version of a group, repeated until that
 // member answers. The group has such a member.
+//
+// A member that stays silent is also called through those that have answered. `relayed_ids` has the
+// members whose latest answer came that way, which are called so at once. It outlives the round.
 class RootRound {
  public:
-  RootRound(ReplicaCaller caller, const proto::StripeGroup& group,
+  RootRound(ReplicaCaller caller, std::set<DriveId>& relayed_ids, const proto::StripeGroup& group,
             const proto::ReadRootRequest& request);
-  RootRound(ReplicaCaller caller, const proto::StripeGroup& group,
+  RootRound(ReplicaCaller caller, std::set<DriveId>& relayed_ids, const proto::StripeGroup& group,
             const proto::UpdateRootRequest& request);
   RootRound(const RootRound&) = delete;
   RootRound& operator=(const RootRound&) = delete;
@@ -40,15 +44,22 @@ class RootRound {
   void start_calls(Request request);
   template <typename Request>
   Future<> repeat_call(Request request);
+  template <typename Request>
+  Future<> repeat_relayed_call(Request request);
+  template <typename Request>
+  Future<> call_member(Request request);
   Future<> watch_version();
   Future<> report_delay();
 
   ReplicaCaller caller_;
+  std::set<DriveId>& relayed_ids_;
   const proto::StripeGroup group_;
+  std::vector<DriveId> reachable_ids_;        // The members that have answered directly.
   std::map<DriveId, ErrorCode> last_errors_;  // Of the members that have not answered.
   DriveId witness_id_{};                      // The member that is most likely to answer a ping.
   Duration response_latency_{};               // Of the latest response.
   RootResponses responses_;
+  bool has_failed_ = false;
   Condition response_arrived_;
   Promise<Result<RootResponses>> promise_;
   Future<Result<RootResponses>> result_ = promise_.get_future();

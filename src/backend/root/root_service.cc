@@ -13,13 +13,17 @@
 namespace twinblk::stripe {
 namespace {
 
+// For a replica whose server answers while its device hangs.
+constexpr Duration kRelayTimeout = std::chrono::seconds(10);
+
 class RootService final : public ServerService {
  public:
   explicit RootService(ServerContext& context) : context_(context) {
     for (const auto& [drive_id, drive] : context.drives) {
       load_groups(*drive);
     }
-    register_method<proto::UpdateRootRequest, proto::RootSlotResponse>({"host", "manager"});
+    register_method<proto::UpdateRootRequest, proto::RootSlotResponse>(
+        {"host", "manager", "storage"});
     register_method<proto::ReadRootRequest, proto::RootSlotResponse>(
         {"host", "manager", "storage"});
     register_method<proto::ListRootsRequest, proto::ListRootsResponse>({"storage"});
@@ -46,28 +50,47 @@ class RootService final : public ServerService {
 
   template <typename Response, typename Request>
   Future<Result<Message<Response>>> serve_request(const PeerIdentity& peer, Request request) {
-    const proto::RootReplicaAddress& address = request.replica();
-    const auto entry = replicas_.find({DriveId{address.drive_id()}, GroupId{address.group_id()}});
-    if (!context_.drives.contains(DriveId{address.drive_id()})) {
-      co_return make_error(ErrorCode::kNotFound, "this shard runs without drive_id={:x}",
-                           address.drive_id());
+    constexpr bool kIsUpdate = std::is_same_v<Request, proto::UpdateRootRequest>;
+    const proto::RootReplicaAddress address = request.replica();
+    const bool is_relayed = address.relay_drive_id() != 0;
+    const DriveId drive_id{is_relayed ? address.relay_drive_id() : address.drive_id()};
+    const auto entry = replicas_.find({drive_id, GroupId{address.group_id()}});
+    const proto::StripeGroup& group = entry != replicas_.end()
+                                          ? entry->second.get_group()
+                                          : proto::StripeGroup::default_instance();
+    // An active member relays updates. The others merge its roots in any case.
+    if (kIsUpdate && peer.role == "storage") {
+      CO_RETURN_IF_ERROR(
+          check_member(peer, group, {proto::GroupMember::IN_SYNC, proto::GroupMember::JOINING}));
+    }
+    if (!context_.drives.contains(drive_id)) {
+      co_return make_error(ErrorCode::kNotFound, "this shard runs without drive_id={:x}", drive_id);
     }
     if (entry == replicas_.end()) {
       context_.groups.request_refresh();
       co_return make_error(ErrorCode::kUnavailable,
                            "this shard has no replica of root group_id={:x} on drive_id={:x}",
-                           address.group_id(), address.drive_id());
+                           address.group_id(), drive_id);
     }
     RootReplica& replica = entry->second;
     Result<Response> response = Response();
-    if constexpr (std::is_same_v<Request, proto::UpdateRootRequest>) {
-      response = co_await replica.update_root(std::move(request));
-    } else if constexpr (std::is_same_v<Request, proto::ReadRootRequest>) {
-      response = replica.read_root(request);
+    if constexpr (std::is_same_v<Response, proto::RootSlotResponse>) {
+      if (is_relayed) {
+        request.mutable_replica()->clear_relay_drive_id();
+        Future<Result<Response>> call = limit_duration(
+            context_.loop, kRelayTimeout, caller_.call_replica<Response>(std::move(request)));
+        response = co_await call;
+      } else if constexpr (kIsUpdate) {
+        response = co_await replica.update_root(std::move(request));
+      } else {
+        response = replica.read_root(request);
+      }
+    } else if (is_relayed) {
+      co_return Status(ErrorCode::kInvalidArgument, "only reads and updates have relay_drive_id");
     } else if constexpr (std::is_same_v<Request, proto::ListRootsRequest>) {
       response = replica.list_roots(request);
     } else {
-      CO_RETURN_IF_ERROR(check_former_member(peer, replica.get_group()));
+      CO_RETURN_IF_ERROR(check_member(peer, group, {proto::GroupMember::OUTGOING}));
       const Status status = co_await replica.merge_roots(std::move(request));
       CO_RETURN_IF_ERROR(status);
     }
@@ -76,26 +99,26 @@ class RootService final : public ServerService {
   }
 
   // Otherwise any storage node could store a tombstone for any volume.
-  Status check_former_member(const PeerIdentity& peer, const proto::StripeGroup& group) const {
-    for (const proto::RootReplicaAddress& member :
-         list_replicas(group, {proto::GroupMember::OUTGOING})) {
+  Status check_member(const PeerIdentity& peer, const proto::StripeGroup& group,
+                      std::initializer_list<proto::GroupMember::State> states) const {
+    for (const proto::RootReplicaAddress& member : list_replicas(group, states)) {
       const proto::Drive* drive = context_.groups.find_drive(DriveId{member.drive_id()});
       if (drive != nullptr && drive->node_name() == peer.name) {
         return {};
       }
     }
     context_.groups.request_refresh();
-    return make_error(ErrorCode::kPermissionDenied,
-                      "node={} has no outgoing member in version={} of root group_id={:x}",
-                      peer.name, group.version(), group.id());
+    return make_error(
+        ErrorCode::kPermissionDenied,
+        "node={} has no member that may send this in version={} of root group_id={:x}", peer.name,
+        group.version(), group.id());
   }
 
   void apply_group(DriveStore& drive, const proto::StripeGroup& group) {
     if (group.kind() == proto::StripeGroup::ROOTS) {
       const GroupId group_id{group.id()};
-      const ReplicaCaller caller{context_.loop, context_.rpc_client, context_.groups};
       replicas_
-          .try_emplace({drive.get_drive_id(), group_id}, caller, drive, group_id, deleted_volumes_)
+          .try_emplace({drive.get_drive_id(), group_id}, caller_, drive, group_id, deleted_volumes_)
           .first->second.apply_group(group);
     }
   }
@@ -135,6 +158,7 @@ class RootService final : public ServerService {
   }
 
   ServerContext& context_;
+  ReplicaCaller caller_{context_.loop, context_.rpc_client, context_.groups};
   DeletedVolumes deleted_volumes_{context_};
   std::map<std::pair<DriveId, GroupId>, RootReplica> replicas_;
   Future<> directory_task_;

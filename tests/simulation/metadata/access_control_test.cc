@@ -221,8 +221,7 @@ TEST_F(AccessControlTest, FormerHolderCannotReadTheLogOfTheHostThatFencedIt) {
   EXPECT_PRED1(is_denied, send_request<proto::ReadRecordRequest>(peer, mirror->name));
 }
 
-// A storage node may read any unit whose id it knows, because its sweep reads every checkpoint.
-TEST_F(AccessControlTest, StorageNodeListsAndChangesOnlyItsOwnGroupsAndReadsNoWriteLog) {
+TEST_F(AccessControlTest, StorageNodeReadsAndChangesOnlyItsOwnGroupsAndReadsNoWriteLog) {
   ASSERT_OK(scenario->wait_for_requests(*volume));
   simulator->run_for(3s);
   TestPeer peer(*cluster, {"storage9", "storage"});
@@ -254,6 +253,13 @@ TEST_F(AccessControlTest, StorageNodeListsAndChangesOnlyItsOwnGroupsAndReadsNoWr
       *verification.mutable_stripe_id() = unit.stripe_id();
       verification.set_unit_index(unit.unit_index());
       expect_denial(verification);
+      proto::ReadUnitRequest read;
+      read.set_volume_id(volume_id);
+      *read.mutable_stripe_id() = unit.stripe_id();
+      read.set_unit_index(unit.unit_index());
+      read.add_first_pages(0);
+      read.add_page_counts(1);
+      expect_denial(read);
     }
     EXPECT_EQ(send_request<proto::UpdateRootRequest>(peer, name).get_code(),
               ErrorCode::kPermissionDenied);

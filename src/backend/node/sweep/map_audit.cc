@@ -1,6 +1,7 @@
 #include "backend/node/sweep/map_audit.h"
 
 #include "backend/client/stripe_client.h"
+#include "backend/node/sweep/tail_store.h"
 #include "backend/root/replica_calls.h"
 #include "backend/root/root_client.h"
 #include "backend/root/root_slot.h"
@@ -78,8 +79,8 @@ class MapAudit final : public ServerService {
 
   Future<> audit_root(GroupId group_id, proto::Root root) {
     const VolumeId volume_id{root.volume_id()};
-    const auto store = client_.open_store(volume_id, Epoch{0});
-    const Result<Catalog> catalog = co_await load_catalog(*store, root);
+    TailStore store(context_, client_, volume_id);
+    const Result<Catalog> catalog = co_await load_catalog(store, root);
     const ErrorCode code = catalog.get_status().get_code();
     Duration delay = kVolumeDelay;
     if (catalog.is_ok()) {

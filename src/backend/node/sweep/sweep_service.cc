@@ -8,6 +8,8 @@
 #include <utility>
 
 #include "backend/client/stripe_client.h"
+#include "backend/node/sweep/tail_service.h"
+#include "backend/node/sweep/tail_store.h"
 #include "backend/root/deleted_volumes.h"
 #include "backend/root/replica_calls.h"
 #include "backend/root/root_client.h"
@@ -391,22 +393,24 @@ class SweepService final : public ExclusionChecker {
 class ClientRootReader final : public RootReader {
  public:
   explicit ClientRootReader(ServerContext& context)
-      : client_(context.loop, context.rpc_client, context.groups) {}
+      : context_(context), client_(context.loop, context.rpc_client, context.groups) {}
 
   Future<Result<DeletionEvidence>> load_evidence(proto::Root root) override {
-    const auto store = client_.open_store(VolumeId{root.volume_id()}, Epoch{0});
-    co_return co_await load_deletion_evidence(*store, std::move(root));
+    TailStore store(context_, client_, VolumeId{root.volume_id()});
+    co_return co_await load_deletion_evidence(store, std::move(root));
   }
 
   Future<Result<std::set<StripeId>>> list_needed_stripes(proto::Root root) override {
-    const auto store = client_.open_store(VolumeId{root.volume_id()}, Epoch{0});
-    Result<Catalog> catalog = co_await load_catalog(*store, std::move(root));
+    TailStore store(context_, client_, VolumeId{root.volume_id()});
+    Result<Catalog> catalog = co_await load_catalog(store, std::move(root));
     CO_RETURN_IF_ERROR(catalog);
     co_return std::move(catalog->needed_ids);
   }
 
  private:
+  ServerContext& context_;
   StripeClient client_;
+  TailService tail_service_{context_, client_};  // For the other servers' sweeps.
 };
 
 }  // namespace

@@ -136,14 +136,16 @@ TEST_F(RootRedundancyTest, CommitsContinueUnderAVersionThatOnlyTheHolderKnows) {
       [&] { return host_->groups->find_group(record_.root_group_id)->version() > version; }, 10s));
   stop_manager();
   Future<Result<CommitState>> commit = holder_->get_volume().commit_changes({});
-  expect_at_least("is_commit_complete", completes_within(commit, 20s) ? 1 : 0, 1,
-                  ExpectedFailure{});
+  EXPECT_TRUE(run_operation(std::move(commit), 5s).is_ok());
+  for (std::uint64_t stamp = 1; stamp <= 5; ++stamp) {
+    write_blocks({0, 1}, stamp, 5s);
+  }
   cluster_->get_fabric().set_refusing_connections("manager0", false);
   start_manager();
-  EXPECT_TRUE(run_operation(std::move(commit), 5s).is_ok());
+  expect_recovery({5});
 }
 
-// host0 reports storage1 for good, since that is one of the last two in-sync members.
+// storage1 is one of the last two in-sync members, so no eviction ends host0's wait for it.
 TEST_F(RootRedundancyTest, UnreachableJoiningMemberIsEvictedDespiteAnotherBrokenLink) {
   start_three_servers();
   const std::unique_ptr<TestClient> other_host = cluster_->create_client("host1");
@@ -158,8 +160,8 @@ TEST_F(RootRedundancyTest, UnreachableJoiningMemberIsEvictedDespiteAnotherBroken
 
   TestHolder other_holder(*other_host, other_record);
   Future<Status> acquisition = other_holder.acquire_root();
-  expect_at_least("is_root_acquired", completes_within(acquisition, 30s) ? 1 : 0, 1,
-                  ExpectedFailure{.is_deterministic = false});
+  EXPECT_TRUE(completes_within(acquisition, 30s));
+  EXPECT_TRUE(commit.is_ready());
   cluster_->get_fabric().heal_partitions();
   expect_completion(std::move(acquisition), 30s);
   EXPECT_TRUE(run_operation(std::move(commit)).is_ok());
@@ -182,11 +184,24 @@ TEST_F(RootRedundancyTest, TwoHostsThatEachLackOneLinkCommit) {
     max_latency = std::max(max_latency, get_simulator().get_elapsed_time() - start_time);
     get_simulator().run_for(1s);
   }
-  // The two drives are evicted in turn, and a suspension lasts up to 16 s.
-  expect_at_most("max_latency_s", std::chrono::duration<double>(max_latency).count(), 10,
-                 ExpectedFailure{.regression_limit = 40, .is_deterministic = false});
+  EXPECT_LE(max_latency, 10s);
   cluster_->get_fabric().heal_partitions();
   expect_recovery({10});
+}
+
+TEST_F(RootRedundancyTest, HostThatLacksLinksToTwoRacksCommits) {
+  start_cluster({.server_count = 11, .rack_count = 6});
+  const std::vector<TestServer*> servers = list_root_servers();
+  for (const TestServer* server : {servers[0], servers[1]}) {
+    cluster_->get_fabric().set_partitioned("host0", server->record.name(), true);
+  }
+  write_blocks({0, 1}, 1, 15s);
+  for (std::uint64_t stamp = 2; stamp <= 10; ++stamp) {
+    write_blocks({0, 1}, stamp, 2s);
+  }
+  holder_ = nullptr;
+  cluster_->stop_server(*servers[2]);
+  EXPECT_THAT(read_on_new_host({0, 1}), ElementsAre(10));
 }
 
 }  // namespace
