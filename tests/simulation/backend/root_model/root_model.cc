@@ -331,12 +331,21 @@ class Search {
       update_holder_version(next, index);
       add_state(next, {"holder {} learns version {}", index, state.version});
     }
+    const bool uses_any_version = bounds_.commits_under_older_versions &&
+                                  holder.step >= kFirstCommit && !is_finished(state, index);
+    for (Index version = 0; uses_any_version && version < holder.version; ++version) {
+      State next = state;
+      update_holder_version(next, index);
+      next.holders[index].version = version;
+      add_state(next, {"holder {} returns to version {}", index, version});
+    }
+    const Index last_version =
+        uses_any_version ? state.version : std::min(holder.version, state.version);
     const auto end_step = static_cast<Index>(holder.step + (is_finished(state, index) ? 0 : 1));
     const Index first_step = index == 0 ? kFirstCommit : kFence;
     const bool has_delays = bounds_.delays_requests;
     for (Index step = has_delays ? first_step : holder.step; step < end_step; ++step) {
-      for (Index version = has_delays ? 0 : state.version;
-           version <= std::min(holder.version, state.version); ++version) {
+      for (Index version = has_delays ? 0 : state.version; version <= last_version; ++version) {
         for (Index replica = 0; replica < replica_count_; ++replica) {
           if (has_bit(get_recipients(state, step, version), replica)) {
             deliver_request(state, make_root(index, step), version, replica);

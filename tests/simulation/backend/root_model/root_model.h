@@ -62,6 +62,8 @@ struct Bounds {
   bool has_tombstone = false;  // A manager may fence the root for good at any time.
   // Otherwise only current requests arrive, and holders learn each group version at once.
   bool delays_requests = false;
+  // With delays_requests: a commit is sent under every version, and may complete under any of them.
+  bool commits_under_older_versions = false;
   bool delays_catch_up = false;  // Otherwise reading a source and merging it are one step.
   // Otherwise, while several old disks have yet to catch up, one in-sync replica is current. With
   // it, completed commits may be lost, but never an anchored one or a stripe that a root needs.
