@@ -1,7 +1,7 @@
 # Commits wait for a manager to evict a replica
 
 **Found by** an independent tester (a model; part: record), with `writes_wait_for_manager_after_storage_crash`. The earlier script
-`map_change_without_manager` has failed again since the stripe backend. **Open: a fix lost data, and was removed.**
+`map_change_without_manager` has failed again since the stripe backend. That one is fixed. **The first is open: a fix lost data, and was removed.**
 
 **Symptom.** With the managers and one storage node down, writes stop once the dirty budget is full. They also stop if only the host has
 learned a root group's new version before the managers failed.
@@ -31,5 +31,14 @@ an old disk. 9,000 seeds of the root's random test and 3,600 of the simulator ha
 member is erased. That needs a model with a root lease, old disks and delayed requests together. Skipping only a member that refuses connections has the same
 hole, by reasoning, after one old disk.
 
-**Tests.** `CommitsContinueWithoutManagersAndOneKilledServer` and `CommitsContinueUnderAVersionThatOnlyTheHolderKnows` are expected failures. They also
-check that the commit completes once a manager runs.
+A second look found no way around its price. The managers cannot tell a restart from an old disk. So after any restart of one member while a second is down, the third would have to wait for
+the second or an operator, where it now continues. That trades one wait after two faults for another, at a risk to data, and was not built.
+
+## The version that only the holder knows
+
+After 2 s, a holder also sends its commit under the version of its previous root. That skips no member: all active members of that version must answer, and each refuses it once it knows a newer one.
+So it equals the commit of a holder that had not learned the new version. The model check has two scenarios in which a commit may complete under any older version (1.6 million states).
+It does not help if the new version evicted a member, or for an acquisition.
+
+**Tests.** `CommitsContinueUnderAVersionThatOnlyTheHolderKnows` failed before. `CommitsContinueWithoutManagersAndOneKilledServer` is an expected failure, which also checks that the
+commit completes once a manager runs.

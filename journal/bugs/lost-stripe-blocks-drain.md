@@ -1,12 +1,19 @@
-# A lost stripe blocks a drain (open)
+# A lost stripe blocked every drain in its group
 
-**Found by.** The review of the chunk backend's successor tests. In 1e356d5 a lost block delayed no removal.
+**Found by** a model's review of the tests that the stripe backend had dropped (K34). An independent tester (a model; part: record) found another symptom, with `status_repeats_abandon_advice`.
 
-**Symptom.** While a stripe has a block that no replica can read, the drives of its group cannot be drained. The drain's error spoke only of missing space.
+**Symptoms.** With one undecodable stripe, a drain waited until its blocks were overwritten. After `node abandon`, `status` kept advising that command, with no node.
 
-**Cause.** A member is released once its replacement has verified every unit. A unit with an undecodable row has no digest, so [its copy](undecodable-row-blocks-repair.md) cannot be verified.
+**Cause.** A member with a lost unit never reported that it had caught up. So no outgoing member was released, and no joining one was promoted, which kept the group "unreadable".
 
-**No fix was tried.** Releasing the member on an unverified copy would erase a unit whose unreadable sector may be read again, or whose other rows are the only right ones. `status` now
-says that the drain waits until the blocks are overwritten or discarded.
+**Fix.** A member reports when it has listed all others and lacks only what none can supply. That suffices for a promotion and a release. A damaged unit may still have the only right
+page of a block, so the replacement first compares each readable page of the outgoing member with its own. `status` blames unreachable drives only if a member is silent.
 
-**Test.** `DestroyedGroupTest.LostBlockDelaysADrainUntilItIsOverwritten`, an expected failure.
+**Found on the way.** With one redundant page, the repair by rows took an arbitrary one of two differing pages. It now keeps the page of the unit that it replaces. `node abandon` now counts
+a group with lost units as waiting for its silent members; before, it did so only because that group had never been promoted.
+
+**Tests.** `LostBlockIsCriticalAndDelaysNoDrain`, `DrainKeepsTheOnlyRightPageOfADamagedStripe` and `SurvivingUnitsOfLostStripesMoveAndTheHealthNamesTheLoss` failed before.
+
+**Cost.** One protocol field, and two reads for each page of a damaged unit that moves.
+
+**Limits.** The drive stays if one of its pages differs from the replacement's, or if its wholly unreadable unit is the last sign of the loss. A lost stripe still blocks a drain that narrows the code.

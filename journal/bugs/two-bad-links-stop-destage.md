@@ -11,8 +11,14 @@
 Two further rules were removed with [partial commits](commits-wait-for-manager.md): a commit skipped a member after 5 s, and a suspended drive rejoined a group
 that needed it.
 
-**Tests.** `LastingReportsOfHostsThatEachLackOneLinkSuspendOneRackAtATime`. In `TwoHostsThatEachLackOneLinkCommit` every write completes, where one
-did not before; its latency is an expected failure.
+That left two cases. If both drives were in one root group, each host waited up to 16 s until the other's drive had rejoined. A host that lacked links to two racks got no eviction.
 
-**Still open.** If both drives are in one root group, each host waits until the other's drive has rejoined, and a suspension lasts up to 16 s. A host that
-lacks links to two racks gets no eviction. Two drives in different racks whose own latency rises together are not suspended.
+**Second fix.** An eviction is the wrong cure for a broken link. After 3 s, a client also sends its request through a member that has answered, and its later requests do so at once.
+The protocol is unchanged, since a relayed request is only a late one. A replica accepts it from the other active members, whose roots it merges in any case.
+
+**Tests.** `LastingReportsOfHostsThatEachLackOneLinkSuspendOneRackAtATime`. `TwoHostsThatEachLackOneLinkCommit` (14.8 s before, against a limit of 10 s) and
+`HostThatLacksLinksToTwoRacksCommits` failed before the second fix.
+
+**Cost.** One protocol field, which both servers must know. Units are not relayed, so a host still needs links to enough drives for a stripe.
+
+**Still open.** Two drives in different racks whose own latency rises together are not suspended.

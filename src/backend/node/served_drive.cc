@@ -118,6 +118,7 @@ void ServedDrive::fill_status(proto::DriveStatus& status) const {
     if (report.version() != versions.persisted) {
       report.set_version(versions.persisted);
       report.clear_is_caught_up();
+      report.clear_lacks_only_lost_units();
     }
     for (const UnitDescriptor& unit : store_->list_group_units(group_id, {}, 1)) {
       report.set_stored_bytes(store_->get_group_summaries().at(group_id).stored_bytes);

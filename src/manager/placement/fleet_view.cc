@@ -46,6 +46,12 @@ bool DriveView::has_all_units(const proto::StripeGroup& group) const {
          status.missing_unit_count() == 0 && status.lost_unit_count() == 0;
 }
 
+bool DriveView::has_all_obtainable_units(const proto::StripeGroup& group) const {
+  const proto::GroupStatus& status = get_group_status(group);
+  return has_all_units(group) ||
+         (status.version() == group.version() && status.lacks_only_lost_units());
+}
+
 RootMemberObservation DriveView::observe_root_replica(const proto::StripeGroup& group) const {
   const proto::GroupStatus& status = get_group_status(group);
   return {.session_id = report != nullptr ? report->status.session_id() : 0,

@@ -56,6 +56,8 @@ struct DriveView {
   }
   // True if it has all units of the current version of the unit group.
   bool has_all_units(const proto::StripeGroup& group) const;
+  // The same, except for the units that no member can supply.
+  bool has_all_obtainable_units(const proto::StripeGroup& group) const;
   RootMemberObservation observe_root_replica(const proto::StripeGroup& group) const;
 };
 

@@ -62,6 +62,13 @@ int count_working_root_racks(const GroupTable& table, GroupId group_id) {
   });
 }
 
+// Such a group waits for each of its silent members.
+bool has_lost_units(const proto::StripeGroup& group, const FleetView& view) {
+  return std::ranges::any_of(group.members(), [&](const Member& member) {
+    return view.get_drive(member.drive_id()).get_group_status(group).lost_unit_count() > 0;
+  });
+}
+
 class ActiveController final : public GroupController {
  public:
   ActiveController(EventLoop& loop, MetadataStore& store, RpcClient& rpc_client,
@@ -328,7 +335,8 @@ class ActiveController final : public GroupController {
     for (const DriveChange& change : changes.drives) {
       for (const GroupId group_id : get_table().list_groups_of_drive(DriveId{change.drive.id()})) {
         const proto::StripeGroup& group = *get_table().find_group(group_id);
-        if (group_ids.insert(group_id).second && depends_on_unreachable_drives(group, view)) {
+        if (group_ids.insert(group_id).second &&
+            (depends_on_unreachable_drives(group, view) || has_lost_units(group, view))) {
           ++(is_unreadable_group(group, view) ? counts.lost_count : counts.blocked_count);
         }
       }

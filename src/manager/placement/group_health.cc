@@ -84,7 +84,11 @@ class HealthAssessor {
     if (is_root_group && count_serving_root_replicas(group, view_) < kMinInSyncRootReplicaCount) {
       ++unwritable_count_;
     }
-    if (depends_on_unreachable_drives(group, view_)) {
+    const auto is_silent = [this](const Member& member) {
+      return view_.get_drive(member.drive_id()).report == nullptr;
+    };
+    if (depends_on_unreachable_drives(group, view_) &&
+        std::ranges::any_of(group.members(), is_silent)) {
       record_blocked_group(group);
       return;
     }
@@ -121,8 +125,7 @@ class HealthAssessor {
                             fmt::join(blocking_nodes_, " ")));
     add_problem(lost_count_, RedundancyLevel::kCritical,
                 "have stripes with too few reachable intact units; the logs of the storage nodes "
-                "name the volumes. A drain of their drives waits until those blocks are "
-                "overwritten or discarded");
+                "name the volumes. Overwrite or discard their lost blocks, or delete them");
     add_problem(unwritable_count_, RedundancyLevel::kCritical,
                 "have fewer than two reachable replicas of their roots, so destage waits");
     add_problem(degraded_unit_count_, RedundancyLevel::kDegraded, "lack verified units");

@@ -166,7 +166,7 @@ class UnitGroupPlanner {
     return std::ranges::any_of(group_.members(), [&](const Member& member) {
       const DriveView& drive = view_.get_drive(member.drive_id());
       return is_active_member(member) && member.unit_index() == outgoing.unit_index() &&
-             drive.has_all_units(group_) &&
+             drive.has_all_obtainable_units(group_) &&
              std::ranges::count(drive.get_group_status(group_).uncopied_drive_ids(),
                                 outgoing.drive_id()) == 0;
     });
@@ -202,7 +202,11 @@ class UnitGroupPlanner {
 
   void advance_members() {
     const bool has_inactive_member = !std::ranges::all_of(group_.members(), is_active_member);
-    const bool is_complete = has_inactive_member && has_all_units(group_, view_);
+    const bool is_complete =
+        has_inactive_member && std::ranges::all_of(group_.members(), [this](const Member& member) {
+          return !is_active_member(member) ||
+                 view_.get_drive(member.drive_id()).has_all_obtainable_units(group_);
+        });
     for (const Member& member : group_.members()) {
       if (member.state() == Member::IN_SYNC) {
         continue;
@@ -212,7 +216,7 @@ class UnitGroupPlanner {
       const bool is_lost = drive.report == nullptr && drive.record.is_suspended();
       const bool is_current = status.version() == group_.version();
       if (member.state() == Member::JOINING) {
-        if (is_current && status.is_caught_up()) {
+        if (is_current && (status.is_caught_up() || status.lacks_only_lost_units())) {
           get_member(edit_group(), member.drive_id()).set_state(Member::IN_SYNC);
         }
       } else if (member.state() == Member::RELEASED) {

@@ -158,6 +158,7 @@ void DriveRepair::describe_drive(proto::DriveStatus& status) const {
     member->describe_member(group);
     if (unverified_group_ids_.contains(group_id)) {
       group.set_is_caught_up(false);
+      group.set_lacks_only_lost_units(false);
     }
   }
 }

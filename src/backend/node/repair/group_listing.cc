@@ -48,6 +48,7 @@ bool merge_next_stripe(const UnitGroup& group, std::size_t own_index,
     }
     ++cursor.entry_index;
     ++listing.entry_count;
+    unit.holders |= MemberMask{1} << cursor.member_index;
     if (entry->is_damaged()) {
       unit.is_damaged |= cursor.member_index == own_index;
     } else {

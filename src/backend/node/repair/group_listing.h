@@ -25,6 +25,7 @@ struct MissingUnit {
   std::uint32_t stripe_page_count = 0;
   MemberMask sources = 0;  // The members with an intact unit.
   MemberMask damaged_sources = 0;
+  MemberMask holders = 0;  // The members with any unit, even one of another index.
   // The member stores a unit that is damaged, or is intact and has another index than its own.
   bool is_damaged = false;
   bool has_other_index = false;

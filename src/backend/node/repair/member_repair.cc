@@ -3,6 +3,7 @@
 #include <bit>
 #include <utility>
 
+#include "backend/node/repair/row_repair.h"
 #include "base/probe.h"
 
 namespace twinblk::stripe {
@@ -233,6 +234,36 @@ Future<> MemberRepair::check_exclusions() {
     }
     context_.work_added.notify_all();
   }
+  for (const auto& [margin, id] : candidates) {
+    co_await compare_outgoing_units(id);
+  }
+}
+
+// A lost stripe does not keep an outgoing drive once this one has all that it can read (B11).
+Future<> MemberRepair::compare_outgoing_units(StripeId id) {
+  const MemberMask outgoing_members = select_members(group_, proto::GroupMember::OUTGOING);
+  for (std::size_t index = 0; index < group_.members.size(); ++index) {
+    auto entry = entries_.find(id);
+    if (entry == entries_.end() || entry->second.stage != Stage::kNeeded) {
+      co_return;
+    }
+    const MissingUnit unit = entry->second.unit;
+    const MemberMask members = unit.damaged_sources & outgoing_members & answering_members_ &
+                               ~entry->second.copied_members;
+    // The last unit of a stripe stays, since it is the only evidence of the loss.
+    if ((members >> index & 1) == 0 || group_.members[index].unit_index != own_index_ ||
+        (unit.holders & ~outgoing_members) == 0) {
+      continue;
+    }
+    const Status status = co_await compare_unit_rows(
+        context_.server, id, group_.code.get_unit_page_count(unit.stripe_page_count),
+        group_.members[index], group_.members[own_index_]);
+    entry = entries_.find(id);
+    if (status.is_ok() && entry != entries_.end()) {
+      COUNT_PROBE("repair.damaged_unit_compared");
+      entry->second.copied_members |= MemberMask{1} << index;
+    }
+  }
 }
 
 // An interrupted write or deletion leaves too few units, and only a later checkpoint excludes it.
@@ -326,6 +357,7 @@ void MemberRepair::describe_member(proto::GroupStatus& status) const {
   std::uint64_t missing_count = unusable_count - std::min(unusable_count, known_unusable_count_);
   std::uint64_t lost_count = 0;
   bool has_unchecked_entry = false;
+  bool has_repairable_loss = false;
   // Otherwise an unreferenced stripe may be a completed write whose commit is yet to come (B7).
   const bool ignores_unreferenced = !entries_.empty() && are_silent_members_in_one_rack();
   MemberMask uncopied_members = ~(listed_members_ & answering_members_);
@@ -350,7 +382,10 @@ void MemberRepair::describe_member(proto::GroupStatus& status) const {
       COUNT_PROBE("repair.unreferenced_stripe_ignored");
     } else if (entry.is_overdue || age >= kIncompleteStripeTimeout) {
       ++missing_count;
-      lost_count += age >= kLossDelay ? 1 : 0;
+      // A stored unit is not in transit, and each version of the group resets the age.
+      lost_count += age >= kLossDelay || entry.unit.is_damaged ? 1 : 0;
+      uncopied_members |= entry.unit.holders & ~entry.copied_members;
+      has_repairable_loss |= get_row_sources(entry) != 0;
     } else {
       has_unchecked_entry |= may_be_complete;
     }
@@ -362,6 +397,11 @@ void MemberRepair::describe_member(proto::GroupStatus& status) const {
     }
   }
   status.set_is_caught_up(is_compared_ && !has_unchecked_entry && missing_count == 0);
+  const bool are_all_listed =
+      std::cmp_equal(std::popcount(listed_members_ & answering_members_), group_.members.size());
+  status.set_lacks_only_lost_units(is_compared_ && !has_unchecked_entry && are_all_listed &&
+                                   !has_repairable_loss && lost_count > 0 &&
+                                   missing_count == lost_count);
   status.set_missing_unit_count(missing_count);
   status.set_lost_unit_count(lost_count);
   status.set_lacks_space(lacks_space_ && missing_count > 0);

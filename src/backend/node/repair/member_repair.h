@@ -69,6 +69,7 @@ class MemberRepair {
     bool is_overdue = false;
     bool is_unreferenced = false;       // At its latest check.
     MemberMask failed_row_sources = 0;  // Decoding by rows from these has failed for good.
+    MemberMask copied_members = 0;      // It has each readable page of their damaged units.
   };
   using Entries = std::map<StripeId, Entry>;
 
@@ -86,6 +87,7 @@ class MemberRepair {
   Future<> update_missing_units(bool lists_members);
   void apply_listing(GroupListing listing);
   Future<> check_exclusions();
+  Future<> compare_outgoing_units(StripeId id);
   Future<> check_references(std::vector<StripeId> ids);
 
   DriveRepairContext& context_;

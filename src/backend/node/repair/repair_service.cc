@@ -54,6 +54,7 @@ class RepairService final : public ServerService {
     drive->second.describe_drive(status);
     for (int index = first_index; is_round_overdue() && index < status.groups_size(); ++index) {
       status.mutable_groups(index)->set_is_caught_up(false);
+      status.mutable_groups(index)->set_lacks_only_lost_units(false);
     }
   }
 

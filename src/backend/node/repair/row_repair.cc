@@ -17,12 +17,12 @@ Buffer make_lost_page(const StripeId& stripe_id) {
 }
 
 // Returns the readable pages of the row, at most one for each unit index.
-Future<Result<std::vector<SourceUnit>>> fetch_row(ServerContext& context,
-                                                  const RebuildRequest& request, std::uint32_t row,
-                                                  const Buffer& lost_page) {
+Future<Result<std::vector<SourceUnit>>> fetch_row(ServerContext& context, StripeId stripe_id,
+                                                  std::span<const UnitLocation> sources,
+                                                  std::uint32_t row, const Buffer& lost_page) {
   std::vector<Future<Result<Message<proto::ReadUnitResponse>>>> calls;
-  for (const UnitLocation& source : request.sources) {
-    auto read = make_unit_request<proto::ReadUnitRequest>(request.unit.stripe_id, source);
+  for (const UnitLocation& source : sources) {
+    auto read = make_unit_request<proto::ReadUnitRequest>(stripe_id, source);
     read.add_first_pages(row);
     read.add_page_counts(1);
     calls.push_back(limit_duration(
@@ -37,7 +37,7 @@ Future<Result<std::vector<SourceUnit>>> fetch_row(ServerContext& context,
       continue;
     }
     CO_RETURN_IF_ERROR(response);
-    const std::uint32_t unit_index = request.sources[index].unit_index;
+    const std::uint32_t unit_index = sources[index].unit_index;
     Buffer page = concatenate_buffers(response->payload);
     if (page.get_size() == kBlockSize &&
         !std::ranges::equal(page.get_bytes(), lost_page.get_bytes()) &&
@@ -68,12 +68,16 @@ Buffer decode_consistent_pages(ErasureCode code, std::span<const SourceUnit> pag
 Buffer decode_row(ErasureCode code, const std::vector<SourceUnit>& pages,
                   std::uint32_t unit_index) {
   Buffer page = decode_consistent_pages(code, pages, unit_index);
+  const auto copy = std::ranges::find(pages, unit_index, &SourceUnit::unit_index);
+  // One redundant page shows that another is wrong, but not which.
+  if (page.is_empty() && copy != pages.end() && pages.size() <= code.data_count + 1) {
+    return copy->pages;
+  }
   for (std::ptrdiff_t index = 0; page.is_empty() && index < std::ssize(pages); ++index) {
     std::vector<SourceUnit> other_pages = pages;
     other_pages.erase(other_pages.begin() + index);
     page = decode_consistent_pages(code, other_pages, unit_index);
   }
-  const auto copy = std::ranges::find(pages, unit_index, &SourceUnit::unit_index);
   return page.is_empty() && copy != pages.end() ? copy->pages : page;
 }
 
@@ -86,7 +90,7 @@ Future<Result<BlockData>> decode_unit_by_rows(ServerContext& context, RebuildReq
   std::uint32_t lost_count = 0;
   for (std::uint32_t row = 0; row < unit.unit_page_count; ++row) {
     const Result<std::vector<SourceUnit>> pages =
-        co_await fetch_row(context, request, row, lost_page);
+        co_await fetch_row(context, unit.stripe_id, request.sources, row, lost_page);
     CO_RETURN_IF_ERROR(pages);
     Buffer page = decode_row(request.code, *pages, unit.unit_index);
     if (page.is_empty()) {
@@ -101,6 +105,29 @@ Future<Result<BlockData>> decode_unit_by_rows(ServerContext& context, RebuildReq
                          lost_count);
   }
   co_return BlockData::from_bytes(concatenate_buffers(unit_pages));
+}
+
+Future<Status> compare_unit_rows(ServerContext& context, StripeId stripe_id,
+                                 std::uint32_t unit_page_count, UnitLocation source,
+                                 UnitLocation copy) {
+  const Buffer lost_page = make_lost_page(stripe_id);
+  for (std::uint32_t row = 0; row < unit_page_count; ++row) {
+    const Result<std::vector<SourceUnit>> pages =
+        co_await fetch_row(context, stripe_id, std::span(&source, 1), row, lost_page);
+    CO_RETURN_IF_ERROR(pages);
+    if (pages->empty()) {
+      continue;
+    }
+    const Result<std::vector<SourceUnit>> copies =
+        co_await fetch_row(context, stripe_id, std::span(&copy, 1), row, lost_page);
+    CO_RETURN_IF_ERROR(copies);
+    if (copies->empty() ||
+        !std::ranges::equal(pages->front().pages.get_bytes(), copies->front().pages.get_bytes())) {
+      co_return make_error(ErrorCode::kConflict, "drive_id={:x} lacks row={} of stripe_id={}",
+                           copy.drive_id, row, stripe_id);
+    }
+  }
+  co_return Status();
 }
 
 }  // namespace twinblk::stripe

@@ -10,4 +10,9 @@ namespace twinblk::stripe {
 // unreadable. The result is unverified. Fails with kCorruption if no row is decodable.
 Future<Result<BlockData>> decode_unit_by_rows(ServerContext& context, RebuildRequest request);
 
+// Fails unless `copy` has the same bytes wherever `source` has a readable page.
+Future<Status> compare_unit_rows(ServerContext& context, StripeId stripe_id,
+                                 std::uint32_t unit_page_count, UnitLocation source,
+                                 UnitLocation copy);
+
 }  // namespace twinblk::stripe

@@ -1,7 +1,6 @@
 // What an operator can still do after a group has lost more than it tolerates.
 
 #include "server_fixture.h"
-#include "support/checkers/targets/target_check.h"
 
 namespace twinblk::stripe::testing {
 namespace {
@@ -30,7 +29,7 @@ TEST_F(DestroyedGroupTest, RootGroupOfThreeServersRestartsWithItsEvictedMember) 
   expect_recovery(Stamps(4, 9));
 }
 
-TEST_F(DestroyedGroupTest, LostBlockDelaysADrainUntilItIsOverwritten) {
+TEST_F(DestroyedGroupTest, LostBlockIsCriticalAndDelaysNoDrain) {
   start_cluster({.server_count = 3, .server = {.scrub_interval = 2s}});
   expect_completion(holder_->commit_extents({make_extent({0, 1}, 7), make_extent({1, 1}, 8)}), 1s);
   for (std::size_t index = 0; index < 3; ++index) {
@@ -40,14 +39,61 @@ TEST_F(DestroyedGroupTest, LostBlockDelaysADrainUntilItIsOverwritten) {
   cluster_->add_server(0);
   get_server(0).record.set_is_draining(true);
   get_simulator().run_for(60s);
+  EXPECT_EQ(count_groups(0), 0U);
   EXPECT_THAT(cluster_->check_redundancy().problems,
-              Contains(HasSubstr("A drain of their drives")));
-  expect_at_most("undrained_group_count", count_groups(0), 0,
-                 ExpectedFailure{.regression_limit = 1});
+              Contains(HasSubstr("too few reachable intact")));
+  EXPECT_EQ(get_read_code({0, 1}), ErrorCode::kCorruption);
+  EXPECT_EQ(find_stamp(3, 8).size(), 1U);
   write_blocks({0, 1}, 9);
   expect_completion(holder_->get_volume().collect_before_release(), 20s);
-  EXPECT_TRUE(poll_until([&] { return count_groups(0) == 0; }, 60s));
   expect_recovery({9, 8});
+}
+
+// No drive can tell which of two differing pages is right. Only a reader has the checksum.
+TEST_F(DestroyedGroupTest, DrainKeepsTheOnlyRightPageOfADamagedStripe) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(seed);
+    start_cluster({.seed = seed, .server_count = 3, .server = {.scrub_interval = 2s}});
+    expect_completion(holder_->commit_extents({make_extent({0, 1}, 7), make_extent({1, 1}, 8)}),
+                      1s);
+    for (std::size_t index = 0; index < 3; ++index) {
+      get_device(index).make_block_unreadable(find_stamp(index, 7).front());
+    }
+    corrupt_stamp(1, 8);
+    get_device(2).make_block_unreadable(find_stamp(2, 8).front());
+    get_simulator().run_for(10s);
+    cluster_->add_server(0);
+    get_server(0).record.set_is_draining(true);
+    get_simulator().run_for(60s);
+    EXPECT_THAT(read_on_new_host({1, 1}), ElementsAre(8));
+    EXPECT_EQ(count_groups(0), 0U);
+  }
+}
+
+TEST_F(DestroyedGroupTest, SurvivingUnitsOfLostStripesMoveAndTheHealthNamesTheLoss) {
+  constexpr BlockRange kRange{0, 1024};
+  start_cluster({.server_count = 6});
+  write_blocks(kRange, 7);
+  get_simulator().run_for(2s);
+  // The two that remain have data units, and no stripe of 3+3 can be decoded.
+  std::vector<std::size_t> indexes{0, 1, 2, 3, 4, 5};
+  std::ranges::sort(indexes, std::greater(),
+                    [this](std::size_t index) { return find_stamp(index, 7).size(); });
+  const std::size_t page_count = find_stamp(indexes[0], 7).size();
+  ASSERT_GT(page_count, 0U);
+  empty_drives({indexes[2], indexes[3], indexes[4], indexes[5]});
+  get_simulator().run_for(3s);
+  abandon_nodes({"storage0", "storage1", "storage2", "storage3", "storage4", "storage5"});
+  get_simulator().run_for(30s);
+  const std::vector<std::string> problems = cluster_->check_redundancy().problems;
+  EXPECT_THAT(problems, Contains(HasSubstr("Overwrite or discard")));
+  EXPECT_THAT(problems, ::testing::Not(Contains(HasSubstr("node abandon"))));
+
+  cluster_->add_server(indexes[0] % 3);
+  get_server(indexes[0]).record.set_is_draining(true);
+  EXPECT_TRUE(poll_until([&] { return count_groups(indexes[0]) == 0; }, 60s));
+  EXPECT_GE(find_stamp(6, 7).size(), page_count);
+  EXPECT_TRUE(poll_until([&] { return get_health() == RedundancyLevel::kCritical; }, 10s));
 }
 
 }  // namespace

@@ -1,0 +1,18 @@
+# A storage node's certificate could read every stripe
+
+**Found by** a model's review of the tests that the stripe backend had weakened (K15). **Fixed for blocks; open for roots.**
+
+**Cause.** The sweep and the map audit read checkpoints and commit records in any group. A server cannot tell those stripes from data, so it let any storage node read any unit.
+
+**Fix.** A unit is read only by the members of its group. Other servers ask a member, which decodes the stripe's footer and returns only pages of the tail. It takes the page count from
+its own unit, since a block could look like a footer. The caller verifies the pages against its own checksums.
+
+**Rejected.** A mark for record stripes in the unit or its id: a commit record shares its stripe with blocks, and stored stripes have no mark.
+
+**Tests.** `StorageNodeReadsAndChangesOnlyItsOwnGroupsAndReadsNoWriteLog` failed before. `ForeignGroupTest` checks the new method and the sweep.
+
+**Cost.** One more hop for a foreign checkpoint. In a rolling upgrade, a node that is not upgraded yet cannot sweep by the checkpoints on upgraded ones.
+
+**Open.** Any storage node can still read roots and tails: wrapped keys, block addresses and 32-bit checksums (`ServerReadsNoRoot`, an expected failure). By reading, it can also delete *any* volume,
+not only those whose roots it stores. It can announce a deleted range, list a tombstone, or put a root of a foreign volume into its own group, and the sweep believes each. Checking one of the three
+gains nothing. All need tombstones and each volume's root group to be signed by a manager, and replacing a volume needs signed roots, with a rule for those that are already stored. That was not attempted.
