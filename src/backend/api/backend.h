@@ -28,7 +28,8 @@ struct Extent {
 struct WrittenRanges {
   std::vector<BlockRange> allocated;  // These may be in any state.
   std::vector<BlockRange> zeroed;
-  bool is_throttled = false;  // Further queries may have to wait for the rate controller.
+  bool is_throttled = false;     // Further queries may have to wait for the rate controller.
+  std::vector<BlockRange> lost;  // The part of `allocated` that was written with Extent::is_lost.
 };
 
 // The clone for which an image is read.

@@ -41,6 +41,10 @@ class LayeredVolume : public ReadOnlyVolume {
   // Returns the sorted parts of `range` that differ from another snapshot of the same volume.
   virtual Future<Result<std::vector<BlockRange>>> find_changed_ranges(
       std::uint64_t other_snapshot_id, BlockRange range) = 0;
+  // Returns false if no root of the chain has ever marked a block as lost.
+  virtual Future<Result<bool>> check_for_lost_blocks() {
+    return Future<Result<bool>>::make_ready(false);
+  }
 };
 
 }  // namespace twinblk

@@ -71,6 +71,7 @@ struct ListedStripe {
   GroupId group_id{};
   std::uint32_t unit_count = 0;  // That the drives store.
   std::uint64_t raw_bytes = 0;
+  std::uint32_t page_count = 0;
 };
 
 struct StripeListing {
@@ -128,6 +129,14 @@ class StripeStore {
   // For the checker. Neither waits for unreachable drives.
   virtual Future<Result<StripeHealth>> verify_stripe(StripePointer stripe) = 0;
   virtual Future<Result<StripeListing>> list_stripes() = 0;
+
+  // For a salvage. Derives the pointer of a stripe that nothing names from the checksums that the
+  // drives store. Fails with kCorruption if too few units remain, and with kUnavailable if
+  // unreachable drives may have enough.
+  virtual Future<Result<StoredStripe>> recover_pointer(ListedStripe /*stripe*/) {
+    return Future<Result<StoredStripe>>::make_ready(
+        Status(ErrorCode::kUnsupported, "the store recovers no pointers"));
+  }
 };
 
 }  // namespace twinblk::stripe

@@ -5,6 +5,7 @@
 
 #include "backend/client/group_selection.h"
 #include "backend/client/piece_reader.h"
+#include "backend/client/pointer_recovery.h"
 #include "backend/client/read_plan.h"
 #include "backend/client/stripe_confirmation.h"
 #include "backend/client/stripe_writer.h"
@@ -52,6 +53,9 @@ class VolumeStore final : public PacedStripeStore {
   }
   Future<Result<StripeHealth>> verify_stripe(StripePointer stripe) override;
   Future<Result<StripeListing>> list_stripes() override;
+  Future<Result<StoredStripe>> recover_pointer(ListedStripe stripe) override {
+    return recover_stripe_pointer(client_, stripe);
+  }
 
   void set_rate(const VolumeRate& rate) override {
     store_->pacing->set_rate(rate);
@@ -203,6 +207,7 @@ Future<Status> VolumeStore::add_drive_units(DriveId drive_id, StripeTable& strip
       const StripeId id = decode_stripe_id(unit.stripe_id());
       ListedStripe& stripe =
           stripes.try_emplace(id, ListedStripe{id, GroupId{unit.group_id()}}).first->second;
+      stripe.page_count = unit.stripe_page_count();
       ++stripe.unit_count;
       stripe.raw_bytes += unit.unit_page_count() * kBlockSize;
     }

@@ -47,6 +47,11 @@ Future<Result<WrittenRanges>> add_lower_layer(WrittenRanges written, BlockRange 
   const Result<WrittenRanges> lower =
       co_await layer.volume->find_written_ranges_for_payer(inherited, payer);
   CO_RETURN_IF_ERROR(lower);
+  if (!lower->lost.empty()) {
+    written.lost = unite_ranges(
+        std::move(written.lost),
+        subtract_ranges(subtract_ranges(lower->lost, written.zeroed), written.allocated));
+  }
   written.allocated =
       unite_ranges(std::move(written.allocated), subtract_ranges(lower->allocated, written.zeroed));
   written.zeroed =

@@ -10,6 +10,7 @@
 #include "backend/root/root_client.h"
 #include "backend/volume/snapshot_reader.h"
 #include "base/backoff.h"
+#include "base/block_ranges.h"
 #include "base/paid_io.h"
 #include "base/probe.h"
 #include "metadata/coalesced_read.h"
@@ -28,6 +29,30 @@ constexpr Backoff kStallBackoff{2s, 10min};
 bool is_denial(const Status& status) {
   return status.get_code() == ErrorCode::kFenced ||
          status.get_code() == ErrorCode::kPermissionDenied;
+}
+
+// A layer without its root has lost all its blocks, but the layers above may hide them.
+Future<Result<Extents>> add_damaged_lower_layer(Extents upper, BlockRange range, LowerLayer layer,
+                                                ReadPayer payer) {
+  Future<Result<Extents>> query = add_lower_layer(std::move(upper), range, layer, payer);
+  Result<Extents> extents = co_await query;
+  if (extents.get_status().get_code() == ErrorCode::kRefused) {
+    co_return make_error(ErrorCode::kCorruption, "{}", extents.get_status());
+  }
+  co_return std::move(extents);
+}
+
+Future<Result<WrittenRanges>> add_damaged_lower_layer(WrittenRanges upper, BlockRange range,
+                                                      LowerLayer layer, ReadPayer payer) {
+  Future<Result<WrittenRanges>> query = add_lower_layer(upper, range, layer, payer);
+  Result<WrittenRanges> written = co_await query;
+  if (written.get_status().get_code() != ErrorCode::kRefused) {
+    co_return std::move(written);
+  }
+  const Ranges inherited(1, range.intersect({0, layer.block_count}));
+  std::ranges::copy(subtract_ranges(inherited, upper.zeroed), std::back_inserter(upper.allocated));
+  upper.allocated = merge_ranges(std::move(upper.allocated));
+  co_return std::move(upper);
 }
 
 // A LayeredVolume whose operations without a payer are charged to its own rate.
@@ -73,6 +98,7 @@ class SnapshotView final : public PayerVolume {
         layers_(std::move(layers)) {}
 
   Future<Status> renew_access() override { return layers_->renew_access(); }
+  Future<Result<bool>> check_for_lost_blocks() override { return layers_->check_for_lost_blocks(); }
 
   Future<Result<Ranges>> find_changed_ranges(std::uint64_t other_snapshot_id,
                                              BlockRange range) override {
@@ -135,7 +161,20 @@ class SnapshotLayers final : public PayerVolume {
         [=, this] { return reader_->find_changed_ranges(other_snapshot_id, range); });
   }
 
+  Future<Result<bool>> check_for_lost_blocks() override {
+    return run_query<bool>([this] { return check_layers_for_lost_blocks(); });
+  }
+
  private:
+  Future<Result<bool>> check_layers_for_lost_blocks() {
+    CO_RETURN_IF_ERROR(update_lower_layers());
+    const std::shared_ptr<SnapshotLayers> parent = parent_;
+    if (reader_->get_root().has_lost_blocks() || !parent) {
+      co_return reader_->get_root().has_lost_blocks();
+    }
+    co_return co_await parent->check_for_lost_blocks();
+  }
+
   RootVersion get_version() const { return get_root_version(reader_->get_root()); }
 
   bool has_key(const Extent& extent) const {
@@ -240,7 +279,8 @@ class SnapshotLayers final : public PayerVolume {
     }
     for (const LowerLayer& layer : lower_layers) {
       if (value.is_ok() && layer.volume) {
-        Future<Result<Value>> query = add_lower_layer(*std::move(value), range, layer, payer);
+        Future<Result<Value>> query =
+            add_damaged_lower_layer(*std::move(value), range, layer, payer);
         value = co_await query;
       }
     }
@@ -299,6 +339,10 @@ class SnapshotLayers final : public PayerVolume {
         version = get_version();
         lower_layers = list_lower_layers();
         query = start_query();
+      } else if (is_complete && error.get_code() == ErrorCode::kNotFound &&
+                 address_.snapshot_id == kRemainingStateId) {
+        // A lost commit had copied the block, after which its lower layer was freed.
+        co_return make_error(ErrorCode::kCorruption, "{}", error);
       } else if (is_complete) {
         co_return error;
       }

@@ -330,10 +330,35 @@ Future<Result<WrittenRanges>> BlockReader::find_written_ranges(BlockRange range,
         append_range(entry.location == Location::kZeroed ? ranges.zeroed : ranges.allocated,
                      entry.get_range());
       }
+      if (entry.location == Location::kLost) {
+        append_range(ranges.lost, entry.get_range());
+      }
     }
     range = {slice.get_end(), range.count - slice.count};
     co_await context_.loop.yield_to_small_requests();
   } while (range.count > 0);
+  co_return std::move(ranges);
+}
+
+Future<Result<WrittenRanges>> BlockReader::find_written_ranges_by_leaf(BlockRange range,
+                                                                       ReadSource source) {
+  WrittenRanges ranges;
+  while (range.count > 0) {
+    const MapTree& tree = *context_.tree;
+    const BlockRange part = tree.get_leaf_range(tree.find_leaf(range.first)).intersect(range);
+    range = {part.get_end(), range.count - part.count};
+    Result<WrittenRanges> written = co_await find_written_ranges(part, source);
+    if (written.get_status().get_code() == ErrorCode::kCorruption) {
+      written = WrittenRanges{.allocated = {part}};
+    }
+    CO_RETURN_IF_ERROR(written);
+    for (const auto list :
+         {&WrittenRanges::allocated, &WrittenRanges::zeroed, &WrittenRanges::lost}) {
+      for (const BlockRange& item : (*written).*list) {
+        append_range(ranges.*list, item);
+      }
+    }
+  }
   co_return std::move(ranges);
 }
 

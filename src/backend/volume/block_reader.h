@@ -28,6 +28,8 @@ class BlockReader {
 
   Future<Result<std::vector<Extent>>> read_blocks(BlockRange range, ReadSource source);
   Future<Result<WrittenRanges>> find_written_ranges(BlockRange range, ReadSource source);
+  // The same for a loaded map, but all blocks of an unreadable leaf count as allocated.
+  Future<Result<WrittenRanges>> find_written_ranges_by_leaf(BlockRange range, ReadSource source);
   Future<Result<std::vector<BlockRange>>> find_changed_ranges(BlockRange range, GenerationSet first,
                                                               GenerationSet second);
   Future<Result<std::vector<BlockRange>>> find_inherited_ranges(BlockRange range);

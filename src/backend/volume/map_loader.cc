@@ -144,7 +144,7 @@ Future<> detect_fence(VolumeContext& context) {
 
 Future<Status> load_snapshot_map(VolumeContext& context, std::uint64_t snapshot_id) {
   if (snapshot_id == kRemainingStateId) {
-    co_return co_await load_damaged_map(context);
+    co_return co_await load_remaining_state(context);
   }
   const Status status = co_await load_entries(context, get_open_generation(context.root) - 1);
   if (is_loss(status)) {
@@ -154,6 +154,7 @@ Future<Status> load_snapshot_map(VolumeContext& context, std::uint64_t snapshot_
     }
     const Status damaged_status = co_await load_damaged_map(context);
     CO_RETURN_IF_ERROR(damaged_status);
+    context.load_status = status;
     co_return find_snapshot(*context.catalog, snapshot_id) != nullptr ? Status{} : status;
   }
   CO_RETURN_IF_ERROR(status);

@@ -1,8 +1,10 @@
 #include "backend/volume/snapshot_reader.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
+#include "backend/api/layered_volume.h"
 #include "backend/volume/block_reader.h"
 #include "backend/volume/map_loader.h"
 #include "backend/volume/root_pin.h"
@@ -16,6 +18,7 @@ using namespace std::chrono_literals;
 
 // A reader whose attempt on a new root has failed pins its roots for this long.
 constexpr Duration kPinningDuration = 1min;
+constexpr Duration kIncompleteMapReloadInterval = 5s;
 
 // The attempts of one load or operation. Any failure may stem from the lease holder's deletions.
 struct Attempts {
@@ -56,6 +59,10 @@ struct LoadedMap {
     return {payer_store != nullptr ? *payer_store : context.store, generations};
   }
 
+  bool is_incomplete() const {
+    return !context.load_status.is_ok() || !context.tree->lost_index_pages.empty();
+  }
+
   VolumeContext context;
   BlockReader reader{context};
   std::shared_ptr<const GenerationSet> generations;
@@ -76,9 +83,18 @@ class OpenSnapshotReader final : public SnapshotReader {
 
   Future<Result<WrittenRanges>> find_written_ranges(BlockRange range,
                                                     StripeStore* payer_store) override {
-    return run_operation<WrittenRanges>(payer_store, [=](LoadedMap& map) {
-      return map.reader.find_written_ranges(range, map.get_source(payer_store));
-    });
+    Future<Result<WrittenRanges>> query =
+        run_operation<WrittenRanges>(payer_store, [=](LoadedMap& map) {
+          return map.reader.find_written_ranges(range, map.get_source(payer_store));
+        });
+    co_await wait_for_any(query);
+    // The layer above may hide the blocks of a lost leaf, so only their reads fail.
+    if (query.get_value().get_status().get_code() == ErrorCode::kCorruption) {
+      query = run_operation<WrittenRanges>(payer_store, [=](LoadedMap& map) {
+        return map.reader.find_written_ranges_by_leaf(range, map.get_source(payer_store));
+      });
+    }
+    co_return co_await query;
   }
 
   Future<Result<std::vector<BlockRange>>> find_changed_ranges(std::uint64_t other_snapshot_id,
@@ -177,6 +193,9 @@ class OpenSnapshotReader final : public SnapshotReader {
       const Status status = co_await update;
       CO_RETURN_IF_ERROR(status);
       if (map_ == map && !error.is_ok()) {
+        co_await reload_incomplete_map(map);
+      }
+      if (map_ == map && !error.is_ok()) {
         co_return error;
       }
       COUNT_PROBE("stripe_volume.snapshot_reader_reloaded_root");
@@ -192,6 +211,25 @@ class OpenSnapshotReader final : public SnapshotReader {
       co_return Status();
     }
     co_return co_await load_newer_map(std::nullopt);
+  }
+
+  // The missing pages may have returned, and an unchanged root causes no other load.
+  Future<> reload_incomplete_map(std::shared_ptr<LoadedMap> map) {
+    if (!map->is_incomplete() || options_.snapshot_id == kRemainingStateId) {
+      co_return;
+    }
+    const Semaphore::Permit permit = co_await load_mutex_.acquire();
+    if (map_ != map || loop_.get_time() < next_reload_time_) {
+      co_return;
+    }
+    auto next = std::make_shared<LoadedMap>(loop_, store_, root_register_, options_, get_root());
+    Future<Status> load = load_snapshot_map(next->context, options_.snapshot_id);
+    const Attempts attempts;
+    co_await watch_attempt(load, *next, store_, attempts, /*extends_pin=*/false);
+    next_reload_time_ = loop_.get_time() + kIncompleteMapReloadInterval;
+    if (load.is_ready() && load.get_value().is_ok()) {
+      std::ignore = adopt_map(std::move(next), Duration());
+    }
   }
 
   // The root may need a silent replica, so other loads proceed while it is read.
@@ -286,6 +324,7 @@ class OpenSnapshotReader final : public SnapshotReader {
   Semaphore load_mutex_{1};
   std::shared_ptr<LoadedMap> map_;
   TimePoint pinning_end_time_ = TimePoint::min();
+  TimePoint next_reload_time_ = TimePoint::min();  // Of an incomplete map.
 };
 
 }  // namespace

@@ -48,7 +48,9 @@ Destager::Destager(LeaseScope& scope, VolumeContents& contents, VolumeStatistics
              {callbacks_.get_usage, callbacks_.get_overhead_ratio, [this] { update_credit(); },
               [this] { handle_new_work(); }}),
       root_updates_(follow_root()),
-      task_(destage_continuously()) {}
+      task_(destage_continuously()) {
+  damage_.start_verification(volume_, root_);
+}
 
 void Destager::handle_commit() {
   if (pacer_.is_rate_update_due()) {
@@ -143,7 +145,6 @@ Future<> Destager::destage_continuously() {
   Sequence end{};                           // Of the latest span.
   ExpiredBlocks expired_blocks;
   bool has_overwritten_block = false;
-  co_await damage_.verify_lost_ranges(contents_.get_backend());
   while (!scope_.is_ended) {
     const Sequence destaged = index_.get_destaged_sequence();
     const TimePoint due_time = dirty_time + scope_.context.options.destage_delay;

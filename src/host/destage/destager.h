@@ -46,6 +46,7 @@ class Destager {
   // An error if the last commit failed, or if the present one has long waited for the backend.
   Status get_status() const;
   Status get_loss_status() const { return damage_.get_loss_status(); }
+  Future<> wait_for_loss_verification() { return damage_.wait_for_verification(); }
   bool is_backend_full() const { return root_.host_share_bytes == 0; }
 
  private:

@@ -1,8 +1,11 @@
 #include "host/destage/log_damage_tracker.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <iterator>
+#include <tuple>
 #include <utility>
 
 #include "backend/api/extents.h"
@@ -20,7 +23,11 @@ constexpr Duration kPublicationTimeout = std::chrono::seconds(2);
 constexpr Duration kPublicationRetryInterval = std::chrono::seconds(1);
 // The last range of a record also covers all further ones.
 constexpr int kMaxRecordedRangeCount = 64;
-constexpr std::uint64_t kMaxVerifiedBlockCount = 256;
+constexpr std::uint64_t kRegionBlockCount = kGiB / kBlockSize;
+// A clone's guest has loaded the parent's roots by then, and a short lease has ended.
+constexpr Duration kParentCheckDelay = std::chrono::seconds(5);
+constexpr Duration kVerificationRetryInterval = std::chrono::seconds(10);
+constexpr Duration kVerificationStallTimeout = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -34,17 +41,72 @@ LogDamageTracker::LogDamageTracker(LeaseScope& scope, const DirtyIndex& index,
   stored_ranges_ = lost_ranges_;
 }
 
-Future<> LogDamageTracker::verify_lost_ranges(BackendVolume& backend) {
-  const std::vector<BlockRange> ranges = lost_ranges_;
-  for (const BlockRange range : ranges) {
-    if (range.count <= kMaxVerifiedBlockCount) {
-      const Result<std::vector<Extent>> extents = co_await backend.read(range);
-      if (extents.is_ok()) {
-        std::erase(lost_ranges_, range);
-      }
-    }
+void LogDamageTracker::start_verification(BackendVolume& own_layers, const RootState& root) {
+  is_verification_urgent_ = root.has_lost_blocks || !lost_ranges_.empty();
+  verification_progress_time_ = scope_.context.loop.get_time();
+  if (is_verification_urgent_ || root.parent) {
+    verification_ = verify_lost_ranges(own_layers, root);
   }
+}
+
+Future<> LogDamageTracker::wait_for_verification() {
+  EventLoop& loop = scope_.context.loop;
+  while (is_verification_urgent_ && verification_.is_pending() &&
+         loop.get_time() < verification_progress_time_ + kVerificationStallTimeout) {
+    co_await loop.sleep_for(kRetryInterval);
+  }
+}
+
+Future<> LogDamageTracker::verify_lost_ranges(BackendVolume& own_layers, RootState root) {
+  EventLoop& loop = scope_.context.loop;
+  Future<> delay = is_verification_urgent_ ? loop.yield() : loop.sleep_for(kParentCheckDelay);
+  co_await delay;
+  LowerLayer lower_layer;
+  // The parent's layers are opened for each attempt, since flattening may drop them.
+  while (root.parent && scope_.metadata.get_record().has_parent()) {
+    const std::shared_ptr<LayeredVolume> parent =
+        scope_.context.backend.open_snapshot(decode_snapshot_address(*root.parent));
+    const Result<bool> has_lost_blocks = co_await parent->check_for_lost_blocks();
+    if (has_lost_blocks.is_ok()) {
+      lower_layer = {parent, *has_lost_blocks ? root.parent->block_count() : 0};
+      break;
+    }
+    co_await loop.sleep_for(kVerificationRetryInterval);
+  }
+  if (!is_verification_urgent_ && lower_layer.block_count == 0) {
+    co_return;
+  }
+  const BlockRange volume_range{
+      0, divide_rounding_up(scope_.metadata.get_record().size_bytes(), kBlockSize)};
+  for (std::uint64_t first = 0; first < volume_range.count; first += kRegionBlockCount) {
+    // A region that fails keeps its recorded ranges.
+    std::ignore = co_await verify_region(own_layers, lower_layer,
+                                         volume_range.intersect({first, kRegionBlockCount}));
+    verification_progress_time_ = loop.get_time();
+  }
+  last_round_.clear();
   co_await publish_lost_ranges();
+  scope_.metadata.notify_changed();
+}
+
+Future<Status> LogDamageTracker::verify_region(BackendVolume& own_layers, LowerLayer parent,
+                                               BlockRange region) {
+  verified_region_ = region;
+  region_writes_ = last_round_;
+  const absl::Cleanup end_region = [this] { verified_region_.reset(); };
+  Result<WrittenRanges> written = co_await own_layers.find_written_ranges(region);
+  CO_RETURN_IF_ERROR(written);
+  const VolumeRate rate = scope_.metadata.get_rate();
+  const ReadPayer payer{scope_.metadata.get_id(), rate.paid_iops, rate.weight};
+  Future<Result<WrittenRanges>> query = add_lower_layer(*std::move(written), region, parent, payer);
+  written = co_await query;
+  CO_RETURN_IF_ERROR(written);
+  const std::vector<BlockRange> writes = merge_ranges(std::exchange(region_writes_, {}));
+  std::vector<BlockRange> ranges =
+      subtract_ranges(lost_ranges_, subtract_ranges(std::vector(1, region), writes));
+  std::ranges::copy(subtract_ranges(written->lost, writes), std::back_inserter(ranges));
+  lost_ranges_ = merge_ranges(std::move(ranges));
+  co_return Status();
 }
 
 Future<> LogDamageTracker::store_lost_ranges() {
@@ -136,6 +198,14 @@ Future<bool> LogDamageTracker::wait_for_extents(std::vector<DirtyExtent> extents
 }
 
 void LogDamageTracker::record_writes(const std::vector<Extent>& extents) {
+  if (verification_.is_pending()) {
+    last_round_ = list_ranges(extents);
+  }
+  if (verified_region_) {
+    std::ranges::copy_if(last_round_, std::back_inserter(region_writes_),
+                         std::bind_front(&BlockRange::overlaps, *verified_region_));
+    region_writes_ = merge_ranges(std::move(region_writes_));
+  }
   if (!lost_ranges_.empty()) {
     lost_ranges_ = subtract_ranges(lost_ranges_, list_ranges(extents));
   }

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <vector>
 
+#include "backend/layers/lower_layer.h"
 #include "host/destage/span_reader.h"
 
 namespace twinblk {
@@ -15,9 +17,11 @@ class LogDamageTracker {
   LogDamageTracker(LeaseScope& scope, const DirtyIndex& index,
                    std::function<bool()> is_log_available);
 
-  // Call it before the first span. It drops the recorded ranges that `backend` can read, as after a
-  // revert or an interrupted commit.
-  Future<> verify_lost_ranges(BackendVolume& backend);
+  // Call it before the first span. In the background, it replaces the recorded ranges by those of
+  // the map and the parent, which differ after a revert, a clone's creation or a crash.
+  void start_verification(BackendVolume& own_layers, const RootState& root);
+  // Completes when that has ended, or has made no progress for long.
+  Future<> wait_for_verification();
   // Repeats only the reads of `extents`, which have failed with `status`, and keeps `status`
   // current. Completes when each block was readable or overwritten, or is in `expired_blocks`.
   // Returns true if one was overwritten. The next span must then reach the last committed record.
@@ -34,6 +38,8 @@ class LogDamageTracker {
  private:
   bool is_overwritten(const DirtyExtent& block) const;
   Future<> store_lost_ranges();
+  Future<> verify_lost_ranges(BackendVolume& own_layers, RootState root);
+  Future<Status> verify_region(BackendVolume& own_layers, LowerLayer parent, BlockRange region);
 
   LeaseScope& scope_;
   const DirtyIndex& index_;
@@ -41,6 +47,14 @@ class LogDamageTracker {
   std::vector<BlockRange> lost_ranges_;    // Sorted and disjoint.
   std::vector<BlockRange> stored_ranges_;  // As of the last update of the record.
   Future<> publication_;
+  // While it is set, the map is being read. Writes since then take precedence in that region.
+  std::optional<BlockRange> verified_region_;
+  std::vector<BlockRange> region_writes_;
+  std::vector<BlockRange>
+      last_round_;  // Its write may be in progress. Empty after the verification.
+  bool is_verification_urgent_ = false;
+  TimePoint verification_progress_time_;
+  Future<> verification_;
 };
 
 }  // namespace twinblk

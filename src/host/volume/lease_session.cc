@@ -206,6 +206,7 @@ Future<> LeaseSession::release_when_empty() {
   while (index.get_destaged_sequence() < index.get_committed_sequence()) {
     co_await scope_.metadata.wait_for_change();
   }
+  co_await destager_->wait_for_loss_verification();
   root_session_->release_when_idle(index.get_destaged_sequence());
 }
 

@@ -4,6 +4,7 @@
 
 #include "backend/root/root_client.h"
 #include "backend/volume/map_loader.h"
+#include "backend/volume/rootless_volume.h"
 #include "base/probe.h"
 #include "manager/images/clone_creation.h"
 #include "manager/images/parent_chain.h"
@@ -97,6 +98,7 @@ struct SourceState {
   std::optional<proto::Root> root;  // Absent if it is lost.
   // No lease holder can add the snapshot that a clone needs.
   bool needs_full_copy = false;
+  std::unique_ptr<BackendVolume> stripes;  // What remains for a full copy, if anything does.
 };
 
 // B5: no lease holder acquires a root below its anchor.
@@ -105,12 +107,18 @@ bool is_root_outdated(const proto::VolumeRecord& source, const proto::Root& root
 }
 
 Future<Status> destage_intact_log(Operation& operation, const proto::VolumeRecord& source,
-                                  bool has_lost_blocks) {
+                                  const proto::Root& root) {
   const auto cluster = co_await operation.context.records.read_record<proto::ClusterRecord>(
       std::string(kClusterKey));
   CO_RETURN_IF_ERROR(cluster);
   // After an accepted loss, any volume may have lost blocks, or inherit them.
-  if (cluster->abandon_count() == 0 && !has_lost_blocks) {
+  Result<bool> has_lost_blocks = cluster->abandon_count() > 0 || root.has_lost_blocks();
+  if (!*has_lost_blocks && root.has_parent()) {
+    const auto parent = open_snapshot(operation.context, decode_snapshot_address(root.parent()));
+    has_lost_blocks = co_await parent->check_for_lost_blocks();
+    CO_RETURN_IF_ERROR(has_lost_blocks);
+  }
+  if (!*has_lost_blocks) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "volume {} is not refused, and a salvaged copy would lack its recent "
                          "writes; attach it and copy it with an NBD client instead",
@@ -155,7 +163,7 @@ Future<Result<SourceState>> prepare_source(Operation& operation,
     state.needs_full_copy = *is_map_lost;
   }
   if (!state.needs_full_copy && !health.is_refused) {
-    const Status status = co_await destage_intact_log(operation, source, root->has_lost_blocks());
+    const Status status = co_await destage_intact_log(operation, source, *root);
     CO_RETURN_IF_ERROR(status);
   }
   co_return std::move(state);
@@ -174,9 +182,8 @@ Future<Result<NamedVolume>> create_target(Operation& operation,
                                           const proto::VolumeRecord& source,
                                           const SourceState& state, const SalvagedLog& log) {
   Future<Result<std::uint64_t>> size_query =
-      state.needs_full_copy
-          ? find_full_copy_size(operation.context, source, state.root.has_value(), log)
-          : find_salvage_size(operation.context, source, *state.root);
+      state.needs_full_copy ? find_full_copy_size(source, state.stripes.get(), log)
+                            : find_salvage_size(operation.context, source, *state.root);
   const Result<std::uint64_t> size_bytes = co_await size_query;
   CO_RETURN_IF_ERROR(size_bytes);
   NamedVolume target;
@@ -275,15 +282,39 @@ Future<Status> complete_target(Operation& operation, const proto::VolumeRecord& 
   co_return co_await replace_unreadable_blocks(operation, target);
 }
 
-Future<Status> load_source_log(const proto::VolumeRecord& source, const SourceState& state,
-                               SalvagedLog& log) {
-  const Sequence destaged{state.root ? state.root->destaged_sequence() : 0};
-  const Status status = co_await log.load_index(destaged);
+Future<Status> open_remaining_stripes(Operation& operation, const proto::VolumeRecord& source,
+                                      SourceState& state) {
+  ManagerContext& context = operation.context;
+  const VolumeId volume_id{source.id()};
+  if (state.root) {
+    state.stripes = open_snapshot(context, {volume_id, source.root_group_id(), kRemainingStateId});
+    co_return Status();
+  }
+  operation.pending_step =
+      fmt::format("the search for the stripes of volume {} is incomplete", source.name());
+  SnapshotAccess& access = context.volume_roots->get_snapshot_access();
+  auto store = access.stripe_client.open_store(volume_id, Epoch{0});
+  store->set_rate({source.paid_iops(), source.weight()});
+  auto opening = stripe::open_rootless_volume(context.loop, std::move(store),
+                                              open_root_register(context, source),
+                                              {.volume_id = volume_id, .memory = access.memory});
+  Result<std::unique_ptr<BackendVolume>> stripes = co_await opening;
+  CO_RETURN_IF_ERROR(stripes);
+  state.stripes = *std::move(stripes);
+  co_return Status();
+}
+
+Future<Status> load_remaining_contents(Operation& operation, const proto::VolumeRecord& source,
+                                       SourceState& state, SalvagedLog& log) {
+  Status status = co_await open_remaining_stripes(operation, source, state);
   CO_RETURN_IF_ERROR(status);
-  if (!state.root && log.list_ranges(stripe::kAllBlocks).empty()) {
+  const Sequence destaged{state.root ? state.root->destaged_sequence() : 0};
+  status = co_await log.load_index(destaged);
+  CO_RETURN_IF_ERROR(status);
+  if (!state.stripes && log.list_ranges(stripe::kAllBlocks).empty()) {
     co_return make_error(
         ErrorCode::kFailedPrecondition,
-        "cannot read the root of volume {} in group {:x}, and no reachable log has "
+        "cannot read the root of volume {} in group {:x}, and no reachable stripe or log has "
         "a write of it, so nothing can be salvaged unless a drive returns with the "
         "root",
         source.name(), source.root_group_id());
@@ -302,8 +333,10 @@ Future<Status> complete_full_copy(Operation& operation, const proto::VolumeRecor
     co_return Status();
   }
   salvage.set_source_sequence(sequence);
-  salvage.set_has_outdated_blocks(state.root || log.has_gap());
+  salvage.set_has_outdated_blocks(state.stripes || log.has_gap());
   RemainingContents contents{
+      .stripes = state.stripes.get(),
+      .has_root = state.root.has_value(),
       .log = log,
       .keys = list_source_keys(source, state),
       .block_count = divide_rounding_up(target.get_record().size_bytes(), kBlockSize)};
@@ -311,9 +344,6 @@ Future<Status> complete_full_copy(Operation& operation, const proto::VolumeRecor
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "volume {} is encrypted, but manager {} has no master key", source.name(),
                          operation.context.node_name);
-  }
-  if (state.root) {
-    contents.stripes = {VolumeId{source.id()}, source.root_group_id(), kRemainingStateId};
   }
   const Status status = co_await complete_root_creation(operation, target.view);
   CO_RETURN_IF_ERROR(status);
@@ -324,11 +354,11 @@ Future<Status> complete_full_copy(Operation& operation, const proto::VolumeRecor
 Future<Status> salvage_into_target(Operation& operation,
                                    const admin::v1::SalvageVolumeRequest& request,
                                    const proto::VolumeRecord& source, Result<NamedVolume>& target) {
-  const Result<SourceState> state = co_await prepare_source(operation, source);
+  Result<SourceState> state = co_await prepare_source(operation, source);
   CO_RETURN_IF_ERROR(state);
   SalvagedLog log(operation.context, source);
   if (state->needs_full_copy) {
-    const Status status = co_await load_source_log(source, *state, log);
+    const Status status = co_await load_remaining_contents(operation, source, *state, log);
     CO_RETURN_IF_ERROR(status);
   }
   if (!target.is_ok()) {

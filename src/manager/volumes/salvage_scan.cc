@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "backend/api/extents.h"
@@ -11,6 +12,7 @@
 #include "manager/images/parent_chain.h"
 #include "manager/images/snapshot_access.h"
 #include "manager/keys/master_keys.h"
+#include "manager/volumes/block_scan.h"
 #include "manager/volumes/unreadable_ranges.h"
 #include "manager/volumes/volume_roots.h"
 
@@ -19,57 +21,8 @@ namespace {
 
 using Ranges = std::vector<BlockRange>;
 
-constexpr std::uint64_t kBatchBlockCount = 8 * kMiB / kBlockSize;
 constexpr std::uint64_t kMinCopyBlockCount = 256 * kKiB / kBlockSize;
-constexpr std::uint64_t kRegionBlockCount = kGiB / kBlockSize;
-// A range that fails is read again in this many concurrent parts, so a batch takes three more
-// steps.
-constexpr std::uint64_t kSplitCount = 16;
 constexpr Duration kSpacePollInterval = std::chrono::seconds(1);
-
-// Adds the extents with data to `readable`, in any order.
-Future<Result<Ranges>> find_unreadable_ranges(BackendVolume& volume, BlockRange range,
-                                              std::vector<Extent>& readable) {
-  const Result<std::vector<Extent>> extents = co_await volume.read(range);
-  Ranges unreadable;
-  if (extents.get_status().get_code() != ErrorCode::kCorruption) {
-    CO_RETURN_IF_ERROR(extents);
-    std::ranges::remove_copy_if(*extents, std::back_inserter(readable), &Extent::is_zero);
-    co_return unreadable;
-  }
-  if (range.count == 1) {
-    COUNT_PROBE("manager.unreadable_block_salvaged");
-    unreadable.push_back(range);
-    co_return unreadable;
-  }
-  const std::uint64_t part_block_count = divide_rounding_up(range.count, kSplitCount);
-  std::vector<Future<Result<Ranges>>> reads;
-  for (std::uint64_t first = range.first; first < range.get_end(); first += part_block_count) {
-    reads.push_back(
-        find_unreadable_ranges(volume, range.intersect({first, part_block_count}), readable));
-  }
-  for (Future<Result<Ranges>>& read : reads) {
-    const Result<Ranges> part = co_await read;
-    CO_RETURN_IF_ERROR(part);
-    unreadable.insert(unreadable.end(), part->begin(), part->end());
-  }
-  co_return merge_ranges(std::move(unreadable));
-}
-
-// A batch is contiguous, holes included.
-Ranges split_into_batches(const Ranges& ranges) {
-  Ranges batches;
-  for (const BlockRange& range : ranges) {
-    for (std::uint64_t block = range.first; block < range.get_end();
-         block = batches.back().get_end()) {
-      if (batches.empty() || block >= batches.back().first + kBatchBlockCount) {
-        batches.push_back({block, 0});
-      }
-      batches.back().count = std::min(range.get_end() - batches.back().first, kBatchBlockCount);
-    }
-  }
-  return batches;
-}
 
 class SalvageScan {
  public:
@@ -84,9 +37,11 @@ class SalvageScan {
         root_register_(stripe::create_root_register(
             context_.loop, context_.rpc_client, context_.volume_roots->get_groups(),
             VolumeId{target_.id()}, stripe::GroupId{target_.root_group_id()})) {
-    if (const auto address =
-            remaining_ ? remaining_->stripes : decode_snapshot_address(target_.parent())) {
-      source_ = open_snapshot(context_, *address);
+    if (!remaining_) {
+      parent_ = open_snapshot(context_, decode_snapshot_address(target_.parent()));
+    }
+    source_ = remaining_ ? remaining_->stripes : parent_.get();
+    if (source_ != nullptr) {
       source_->set_rate({target_.paid_iops(), target_.weight()});
     }
   }
@@ -104,8 +59,8 @@ class SalvageScan {
       COUNT_PROBE("manager.salvage_resumed");
     }
     for (std::uint64_t first = name_.salvage().verified_block_count(); first < source_range.count;
-         first += kRegionBlockCount) {
-      status = co_await scan_region(source_range.intersect({first, kRegionBlockCount}));
+         first += kScanRegionBlockCount) {
+      status = co_await scan_region(source_range.intersect({first, kScanRegionBlockCount}));
       CO_RETURN_IF_ERROR(status);
     }
     skip_to_block(source_range.count);
@@ -158,10 +113,12 @@ class SalvageScan {
     co_return state.get_status();
   }
 
-  // Without stripes, nothing shows what a block outside the log held.
+  bool is_root_lost() const { return remaining_ && !remaining_->has_root; }
+
+  // Without a root, nothing shows what a block outside the log and the stripes held.
   void skip_to_block(std::uint64_t block) {
     const std::uint64_t first = name_.salvage().verified_block_count();
-    if (!source_ && first < block) {
+    if (is_root_lost() && first < block) {
       append_unreadable_ranges({{first, block - first}}, *name_.mutable_salvage());
     }
   }
@@ -183,7 +140,7 @@ class SalvageScan {
     operation_.pending_step = fmt::format("the salvage has reached offset {} of {} bytes",
                                           region.first * kBlockSize, target_.size_bytes());
     Result<Ranges> allocated = Ranges();
-    if (source_) {
+    if (source_ != nullptr) {
       allocated = co_await source_->find_allocated_ranges(region);
     }
     // The reads then find the blocks of the lost map pages.
@@ -223,7 +180,7 @@ class SalvageScan {
   // block count of the next commit.
   Future<std::uint64_t> wait_for_space() {
     if (!remaining_) {
-      co_return kBatchBlockCount;
+      co_return kScanBatchBlockCount;
     }
     const stripe::GroupDirectory& groups = context_.volume_roots->get_groups();
     const std::string pending_step = operation_.pending_step;
@@ -233,18 +190,29 @@ class SalvageScan {
     }
     operation_.pending_step = pending_step;
     co_return std::clamp(groups.get_space().host_share_bytes / 2 / kBlockSize, kMinCopyBlockCount,
-                         kBatchBlockCount);
+                         kScanBatchBlockCount);
   }
 
   // Commits `extents` and, on top of them, the log's. Updates `unreadable` accordingly.
   Future<Status> copy_batch(BlockRange batch, std::vector<Extent> extents, Ranges& unreadable) {
     Result<std::vector<Extent>> log_extents = co_await remaining_->log.read_extents(batch);
     CO_RETURN_IF_ERROR(log_extents);
-    unreadable = subtract_ranges(unreadable, list_ranges(*log_extents));
-    for (Extent& extent : *log_extents) {
+    const auto is_unreadable = [this](const Extent& extent) {
       const std::uint32_t key_id = extent.data.key_id;
-      if (extent.is_lost || (key_id != 0 && std::ranges::count(remaining_->keys, key_id,
-                                                               &proto::WrappedKey::id) == 0)) {
+      return extent.is_lost || (extent.is_unwritten && is_root_lost()) ||
+             (key_id != 0 &&
+              std::ranges::count(remaining_->keys, key_id, &proto::WrappedKey::id) == 0);
+    };
+    for (const Extent& extent : extents) {
+      if (is_unreadable(extent)) {
+        unreadable.push_back(extent.range);
+      }
+    }
+    std::erase_if(extents,
+                  [&](const Extent& extent) { return extent.is_zero() || is_unreadable(extent); });
+    unreadable = subtract_ranges(merge_ranges(std::move(unreadable)), list_ranges(*log_extents));
+    for (Extent& extent : *log_extents) {
+      if (is_unreadable(extent)) {
         unreadable.push_back(extent.range);
         extent = {extent.range};
       }
@@ -263,7 +231,7 @@ class SalvageScan {
   Future<Status> scan_batch(BlockRange batch) {
     std::vector<Extent> extents;
     Result<Ranges> unreadable = Ranges(1, batch);
-    if (source_) {
+    if (source_ != nullptr) {
       unreadable = co_await find_unreadable_ranges(*source_, batch, extents);
       CO_RETURN_IF_ERROR(unreadable);
     }
@@ -290,7 +258,8 @@ class SalvageScan {
   proto::NameRecord& name_;
   proto::VolumeRecord& target_;
   std::optional<RemainingContents> remaining_;
-  std::unique_ptr<LayeredVolume> source_;  // Null without a root.
+  std::unique_ptr<LayeredVolume> parent_;
+  BackendVolume* source_ = nullptr;  // May be null.
   std::unique_ptr<stripe::RootRegister> root_register_;
   std::unique_ptr<stripe::PacedStripeStore> store_;
   std::unique_ptr<stripe::StripeVolume> writer_;

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <optional>
-
 #include "backend/api/layered_volume.h"
 #include "manager/keys/root_keys.h"
 #include "manager/volumes/salvaged_log.h"
@@ -16,7 +14,8 @@ Future<Status> replace_unreadable_blocks(Operation& operation, NamedVolume& targ
 
 // What remains of a volume whose root or map is lost.
 struct RemainingContents {
-  std::optional<SnapshotAddress> stripes;  // Absent without a root.
+  BackendVolume* stripes = nullptr;  // Null if none is usable.
+  bool has_root = false;  // Otherwise a block that `stripes` lacks may have had any contents.
   SalvagedLog& log;
   WrappedKeys keys;
   std::uint64_t block_count = 0;

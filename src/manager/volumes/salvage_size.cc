@@ -57,9 +57,8 @@ Future<Result<std::uint64_t>> find_salvage_size(ManagerContext& context, proto::
   co_return *data_end > recorded_end ? *data_end* kBlockSize : source.size_bytes();
 }
 
-Future<Result<std::uint64_t>> find_full_copy_size(ManagerContext& context,
-                                                  proto::VolumeRecord source, bool has_root,
-                                                  const SalvagedLog& log) {
+Future<Result<std::uint64_t>> find_full_copy_size(proto::VolumeRecord source,
+                                                  BackendVolume* stripes, const SalvagedLog& log) {
   std::uint64_t size_bytes = source.size_bytes();
   if (!is_unverified(source)) {
     co_return size_bytes;
@@ -69,12 +68,10 @@ Future<Result<std::uint64_t>> find_full_copy_size(ManagerContext& context,
   if (const std::vector<BlockRange> logged = log.list_ranges(remainder); !logged.empty()) {
     size_bytes = logged.back().get_end() * kBlockSize;
   }
-  if (!has_root || remainder.count == 0) {
+  if (stripes == nullptr || remainder.count == 0) {
     co_return size_bytes;
   }
-  const std::unique_ptr<LayeredVolume> remaining_state =
-      open_snapshot(context, {VolumeId{source.id()}, source.root_group_id(), kRemainingStateId});
-  const auto allocated = co_await remaining_state->find_allocated_ranges(remainder);
+  const auto allocated = co_await stripes->find_allocated_ranges(remainder);
   if (allocated.get_status().get_code() == ErrorCode::kCorruption) {
     co_return size_bytes;
   }

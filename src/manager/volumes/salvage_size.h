@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "backend/api/backend.h"
 #include "manager/context.h"
 #include "manager/volumes/salvaged_log.h"
 #include "proto/stripe_root.pb.h"
@@ -13,9 +14,9 @@ namespace twinblk {
 Future<Result<std::uint64_t>> find_salvage_size(ManagerContext& context, proto::VolumeRecord source,
                                                 proto::Root root);
 
-// The same for a source whose map or root is lost. The result also includes the blocks of `log`.
-Future<Result<std::uint64_t>> find_full_copy_size(ManagerContext& context,
-                                                  proto::VolumeRecord source, bool has_root,
-                                                  const SalvagedLog& log);
+// The same for a source whose map or root is lost. `stripes` may be null. The result also includes
+// the blocks of `log`.
+Future<Result<std::uint64_t>> find_full_copy_size(proto::VolumeRecord source,
+                                                  BackendVolume* stripes, const SalvagedLog& log);
 
 }  // namespace twinblk

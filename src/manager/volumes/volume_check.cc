@@ -1,9 +1,17 @@
 #include "manager/volumes/volume_check.h"
 
+#include <algorithm>
+#include <iterator>
+
 #include "backend/client/stripe_client.h"
 #include "backend/root/root_client.h"
+#include "backend/volume/map/snapshot_catalog.h"
+#include "backend/volume/snapshot_reader.h"
 #include "backend/volume/volume_checker.h"
+#include "base/block_ranges.h"
 #include "base/root_version.h"
+#include "manager/images/snapshot_access.h"
+#include "manager/volumes/block_scan.h"
 #include "manager/volumes/volume_catalog.h"
 #include "manager/volumes/volume_roots.h"
 
@@ -53,6 +61,47 @@ void compare_with_record(const stripe::CommitState& root, const proto::VolumeRec
   }
 }
 
+// Reads the blocks that the volume's parent or legacy layer supplies.
+Future<Status> check_lower_layers(ManagerContext& context, const proto::VolumeRecord& record,
+                                  stripe::StripeStore& store, stripe::RootRegister& root_register,
+                                  stripe::CheckReport& report) {
+  const SnapshotAddress address{VolumeId{record.id()}, record.root_group_id(), kRemainingStateId};
+  const stripe::SnapshotReaderOptions options{address.volume_id, address.snapshot_id,
+                                              context.volume_roots->get_snapshot_access().memory};
+  const auto own_layer =
+      co_await stripe::open_snapshot_reader(context.loop, store, root_register, options);
+  CO_RETURN_IF_ERROR(own_layer);
+  const std::unique_ptr<LayeredVolume> layers = open_snapshot(context, address);
+  const BlockRange lower_range{0, stripe::get_lower_block_count((*own_layer)->get_root())};
+  std::vector<BlockRange> lost_ranges;
+  for (std::uint64_t first = 0; first < lower_range.count; first += kScanRegionBlockCount) {
+    const BlockRange region = lower_range.intersect({first, kScanRegionBlockCount});
+    const Result<std::vector<BlockRange>> allocated =
+        co_await layers->find_allocated_ranges(region);
+    CO_RETURN_IF_ERROR(allocated);
+    const Result<WrittenRanges> own = co_await (*own_layer)->find_written_ranges(region);
+    CO_RETURN_IF_ERROR(own);
+    const std::vector<BlockRange> batches =
+        split_into_batches(subtract_ranges(*allocated, own->allocated));
+    for (const BlockRange batch : batches) {
+      std::vector<Extent> readable;
+      const auto unreadable = co_await find_unreadable_ranges(*layers, batch, readable);
+      CO_RETURN_IF_ERROR(unreadable);
+      std::ranges::copy(subtract_ranges(*unreadable, own->allocated),
+                        std::back_inserter(lost_ranges));
+    }
+  }
+  for (const BlockRange& range : lost_ranges) {
+    report.lost_block_count += range.count;
+  }
+  if (!lost_ranges.empty()) {
+    report.problems.push_back(fmt::format(
+        "range_count={} of inherited or unconverted blocks from block={} on is unreadable",
+        lost_ranges.size(), lost_ranges.front().first));
+  }
+  co_return Status();
+}
+
 }  // namespace
 
 Future<Result<admin::v1::VolumeCheck>> try_check_volume(
@@ -77,6 +126,15 @@ Future<Result<admin::v1::VolumeCheck>> try_check_volume(
                          report.get_status());
   }
   compare_with_record(report->state, record, *report);
+  if (options.reads_data && (record.has_parent() || record.has_legacy_layer())) {
+    const Status status =
+        co_await check_lower_layers(context, record, *store, *root_register, *report);
+    if (!status.is_ok()) {
+      ++report->inconsistency_count;
+      report->problems.push_back(
+          fmt::format("its inherited or unconverted blocks cannot be checked: {}", status));
+    }
+  }
   admin::v1::VolumeCheck check = convert_report(*report);
   check.set_name(record.name());
   co_return check;

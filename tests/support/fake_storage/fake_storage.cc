@@ -211,6 +211,15 @@ Future<Result<StripeListing>> FakeStripeStore::list_stripes() {
   co_return listing;
 }
 
+Future<Result<StoredStripe>> FakeStripeStore::recover_pointer(ListedStripe stripe) {
+  co_await sleep_half_delay(loop_, storage_);
+  const auto found = storage_.stripes.find(stripe.id);
+  if (found == storage_.stripes.end()) {
+    co_return make_error(ErrorCode::kCorruption, "stripe={} has no unit", stripe.id);
+  }
+  co_return found->second.stored;
+}
+
 Future<> FakeRootRegister::wait_for_root() {
   co_await sleep_half_delay(loop_, storage_);
   while (storage_.is_root_blocked) {

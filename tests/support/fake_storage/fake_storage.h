@@ -83,6 +83,7 @@ class FakeStripeStore final : public StripeStore {
   StorePolicy get_policy() const override { return storage_.policy; }
   Future<Result<StripeHealth>> verify_stripe(StripePointer stripe) override;
   Future<Result<StripeListing>> list_stripes() override;
+  Future<Result<StoredStripe>> recover_pointer(ListedStripe stripe) override;
 
  private:
   EventLoop& loop_;

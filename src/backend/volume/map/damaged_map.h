@@ -4,9 +4,14 @@
 
 namespace twinblk::stripe {
 
-// Loads, for a reader, what remains of a map that lacks its checkpoint, an index page, a commit
-// record or a summary. The catalog then has only the snapshots whose reads are exact or fail, and
-// one with kRemainingStateId, in which the blocks of a lost commit have their earlier contents.
+// Loads, for a reader of a snapshot, what remains of a map that lacks an index page, a commit
+// record or a summary. The catalog then has only the snapshots whose reads are exact or fail.
 Future<Status> load_damaged_map(VolumeContext& context);
+
+// The same for a salvage, whose catalog has only kRemainingStateId. It also uses the stripes that
+// no pointer leads to. A block whose last write is in a lost stripe may have any earlier contents.
+Future<Status> load_remaining_state(VolumeContext& context);
+// The same for a volume without a root. Returns false if none of its stripes is usable.
+Future<Result<bool>> load_state_without_root(VolumeContext& context);
 
 }  // namespace twinblk::stripe

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "backend/api/layered_volume.h"
+#include "backend/volume/rootless_volume.h"
 #include "backend/volume/tests/snapshot_fixture.h"
 
 namespace twinblk::stripe {
@@ -139,6 +140,33 @@ TEST_F(DamagedMapTest, LostIndexPageFailsOnlyItsBlocksAndIsUsedWhenItReturns) {
   verify_volume();
 }
 
+TEST_F(DamagedMapTest, SnapshotReaderUsesAnIndexPageThatReturns) {
+  write_blocks({0, 4000}, 10);
+  take_snapshot(1);
+  release_volume();
+  holder.reset();
+  const Page page = find_map_page(decode_index_page);
+  ASSERT_NO_FATAL_FAILURE(lose_page(page));
+  const std::unique_ptr<SnapshotReader> reader = *open_reader(1);
+  ASSERT_EQ(run_operation(reader->read({9, 1})).get_status().get_code(), ErrorCode::kCorruption);
+  page.first->unreadable_pages.clear();
+  simulator.run_for(std::chrono::seconds(6));
+  ASSERT_TRUE(run_operation(reader->read({9, 1})).is_ok());
+  EXPECT_THAT(read_through(*reader, {0, 4000}), Each(10));
+}
+
+TEST_F(DamagedMapTest, SnapshotReaderListsALostLeafAsAllocated) {
+  write_blocks({0, 4000}, 10);
+  take_snapshot(1);
+  release_volume();
+  ASSERT_NO_FATAL_FAILURE(lose_page(find_first_leaf()));
+  holder.reset();
+  const std::unique_ptr<SnapshotReader> reader = *open_reader(1);
+  const Result<WrittenRanges> written = run_operation(reader->find_written_ranges({0, 9000}));
+  ASSERT_TRUE(written.is_ok());
+  EXPECT_THAT(written->allocated, ElementsAre(BlockRange{0, 4000}));
+}
+
 TEST_F(DamagedMapTest, LostRecordSparesOnlyTheSnapshotsOfTheCheckpoint) {
   write_checkpoint_and_record();
   const StripeId record_id = decode_stripe_id(storage.root->last_commit().id());
@@ -178,13 +206,31 @@ TEST_F(DamagedMapTest, RemainingStateHasTheCheckpointAndTheRecordsAfterALostOne)
   EXPECT_FALSE(get_volume().get_map_status().is_ok());
 }
 
-TEST_F(DamagedMapTest, RemainingStateFailsTheBlocksOfALostCheckpoint) {
+TEST_F(DamagedMapTest, RemainingStateHasTheRecordsBeforeALostOneAndItsOtherStripes) {
+  write_checkpoint_and_record();
+  stage_extents({Extent{.range = {0, 2}}});
+  commit_extents();
+  write_blocks({200, 70}, 12);
+  const StripeId record_id = decode_stripe_id(storage.root->last_commit().id());
+  write_blocks({201, 1}, 13);
+  holder.reset();
+  storage.erase_stripe(record_id);
+  const std::unique_ptr<SnapshotReader> reader = *open_reader(kRemainingStateId);
+  EXPECT_TRUE(run_operation(reader->read({0, 2}))->front().is_zero());
+  EXPECT_THAT(read_through(*reader, {49, 2}), ElementsAre(10, 11));
+  EXPECT_THAT(read_through(*reader, {200, 3}), ElementsAre(12, 13, 12));
+}
+
+TEST_F(DamagedMapTest, RemainingStateOfALostCheckpointHasTheBlocksOfTheSurvivingStripes) {
+  write_blocks({0, 200}, 9);
   write_checkpoint_and_record();
   holder.reset();
   storage.erase_stripe(decode_stripe_id(storage.root->checkpoint().id()));
   const std::unique_ptr<SnapshotReader> reader = *open_reader(kRemainingStateId);
+  EXPECT_THAT(read_through(*reader, {0, 50}), Each(10));
   EXPECT_THAT(read_through(*reader, {50, 10}), Each(11));
-  EXPECT_EQ(run_operation(reader->read({49, 1})).get_status().get_code(), ErrorCode::kCorruption);
+  EXPECT_THAT(read_through(*reader, {100, 100}), Each(9));
+  EXPECT_EQ(run_operation(reader->read({300, 1})).get_status().get_code(), ErrorCode::kCorruption);
 }
 
 TEST_F(DamagedMapTest, RemainingStateOmitsTheBlocksOfARevertToALostSnapshot) {
@@ -193,9 +239,34 @@ TEST_F(DamagedMapTest, RemainingStateOmitsTheBlocksOfARevertToALostSnapshot) {
   write_blocks({51, 1}, 12);
   holder.reset();
   storage.erase_stripe(decode_stripe_id(storage.root->checkpoint().id()));
-  const std::unique_ptr<SnapshotReader> reader = *open_reader(kRemainingStateId);
-  EXPECT_THAT(read_through(*reader, {51, 1}), Each(12));
-  EXPECT_EQ(run_operation(reader->read({50, 1})).get_status().get_code(), ErrorCode::kCorruption);
+  EXPECT_THAT(read_snapshot(kRemainingStateId, {50, 2}), ElementsAre(10, 12));
+}
+
+// Collection, reverts and crashes leave stripes whose blocks are not current.
+TEST_F(DamagedMapTest, StripesAloneYieldTheContentsAtAnyTime) {
+  constexpr BlockRange kRange{0, 600};
+  write_blocks(kRange, 1);
+  auto& random = simulator.get_random();
+  for (std::uint64_t value = 2; value < 80; ++value) {
+    write_blocks({random.generate_between(0, 499), random.generate_between(1, 100)}, value);
+    if (value % 20 == 5) {
+      take_snapshot(value);
+    } else if (value % 20 == 12) {
+      revert_volume(value - 7);
+    } else if (value % 7 == 0) {
+      release_volume();
+    }
+    const Values expected = read_values(kRange);
+    stage_blocks({0, 200}, 1000);
+    simulator.run_for(std::chrono::milliseconds(value % 10));
+    holder.reset();
+    const auto volume =
+        run_operation(open_rootless_volume(loop, std::make_unique<FakeStripeStore>(loop, storage),
+                                           std::make_unique<FakeRootRegister>(loop, storage),
+                                           {.volume_id = kVolumeId, .memory = options.memory}));
+    ASSERT_EQ(decode_values(*run_operation((*volume)->read(kRange)), kRange), expected) << value;
+    open_volume();
+  }
 }
 
 TEST_F(DamagedMapTest, LostExtentFailsItsReadsInEveryStateThatSeesIt) {

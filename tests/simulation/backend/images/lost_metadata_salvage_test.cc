@@ -2,6 +2,7 @@
 
 #include "backend/root/root_client.h"
 #include "journal_loss_fixture.h"
+#include "manager/placement/table_store.h"
 
 namespace twinblk {
 namespace {
@@ -72,10 +73,27 @@ class LostMetadataSalvageTest : public JournalLossFixture {
     return run_command(&Manager::attach_snapshot, request).get_status();
   }
 
-  void destroy_storage() {
+  std::vector<SimulatedNode*> list_root_nodes(const proto::VolumeRecord& record) {
+    SimulatedMetadataStore metadata_store(cluster->get_metadata_server(),
+                                          cluster->get_operator_loop());
+    stripe::TableStore table_store(metadata_store);
+    require_success(simulator.run_until_ready(table_store.read_current_table()));
+    const stripe::GroupTable& table = table_store.get_table();
+    std::vector<SimulatedNode*> nodes;
+    for (const proto::GroupMember& member :
+         table.find_group(stripe::GroupId{record.root_group_id()})->members()) {
+      nodes.push_back(
+          &cluster->get_node(table.find_drive(stripe::DriveId{member.drive_id()})->node_name()));
+    }
+    return nodes;
+  }
+
+  void destroy_storage() { destroy_nodes(cluster->list_nodes(NodeType::kStorage)); }
+
+  void destroy_nodes(const std::vector<SimulatedNode*>& nodes) {
     admin::v1::AbandonStorageRequest request;
     request.set_accept_data_loss(true);
-    for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+    for (SimulatedNode* node : nodes) {
       cluster->wipe_node(*node);
       cluster->start_node(*node);
       request.add_node_names(node->name);
@@ -229,6 +247,44 @@ TEST_F(LostMetadataSalvageTest, CopyHasTheEncryptedLogOfADestroyedRoot) {
   attach_volume("copy", "host1");
   EXPECT_EQ(read_blocks("copy", {10, 2}), 2);
   EXPECT_EQ(read_blocks("copy", {12, 1}), 3);
+}
+
+TEST_F(LostMetadataSalvageTest, CopyHasTheBlocksOfALostCheckpoint) {
+  start_cluster({0, 64});
+  write_checkpoint();
+  corrupt_pages(read_source_root().checkpoint().last_page_checksum());
+  restart_owner();
+  simulator.run_for(20s);
+  const Result<admin::v1::Volume> copy = salvage_volume();
+  ASSERT_OK(copy.get_status());
+  EXPECT_EQ(copy->unreadable_bytes(), 16 * kMiB - 64 * kBlockSize);
+  attach_volume("copy", "host1");
+  EXPECT_EQ(read_blocks("copy", {0, 64}), 1);
+}
+
+// Each stripe of the code 3+3 loses three units, which include its last page for some.
+TEST_F(LostMetadataSalvageTest, CopyHasTheCodedStripesOfADestroyedRoot) {
+  constexpr std::uint64_t kStripeCount = 8;
+  constexpr std::uint64_t kStripeBlockCount = 200;
+  options.storage_count = 6;
+  start_cluster({0, 64});
+  for (std::uint64_t index = 1; index <= kStripeCount; ++index) {
+    write_blocks("source", {index * 256, kStripeBlockCount}, 2);
+    apply_command(&Manager::destage_volume, "source");
+  }
+  write_blocks("source", {3000, 1}, 3);
+  simulator.run_for(2s);
+  destroy_nodes(list_root_nodes(read_source()));
+  restart_owner();
+  const Result<admin::v1::Volume> copy = salvage_volume();
+  ASSERT_OK(copy.get_status());
+  EXPECT_TRUE(copy->has_outdated_blocks());
+  ASSERT_GT(copy->unreadable_ranges_size(), 0);
+  attach_volume("copy", "host1");
+  for (std::uint64_t index = 1; index <= kStripeCount; ++index) {
+    EXPECT_EQ(read_blocks("copy", {index * 256, kStripeBlockCount}), 2);
+  }
+  EXPECT_EQ(read_blocks("copy", {3000, 1}), 3);
 }
 
 TEST_F(LostMetadataSalvageTest, RootLeaseOfARefusedVolumeBlocksNoDrain) {
