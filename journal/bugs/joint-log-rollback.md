@@ -100,6 +100,19 @@ witness was removed without `--accept-rollback-risk`. The command now asks the c
 answers from the process that stored the fragment (`WitnessIsNotRemovedWhileBothCopiesAreDown`). Requiring the flag of every witness would be simpler,
 but the third of three hosts could then never be removed without it.
 
+## The root in place of a missing witness
+
+Two hosts have no witness, so only the high-water marks in etcd remained, which are up to 10 s old. The same held while a
+witness was down. The owner now stores such commits as the root's acknowledged sequence, which recovery already compares with
+the log. The arithmetic above does not apply, since only small clusters and the volumes of one failed host do it. It costs a
+busy volume ten root commits a second, and leaves about 100 ms, or 1 s after a witness falls silent. The tests are
+`RootDetectsTheRollbackInAClusterOfTwoHosts` and `RootDetectsTheRollbackWhileTheWitnessIsDown`.
+
+A witness that received a commit and returns empty still leaves up to 10 s; `EmptiedWitnessTest` is an expected failure.
+`LostWitnessTest` shows that this run has the bytes of a power loss that one cache device did not survive. So no rule of
+recovery serves the latter and refuses the former. It is no impossibility: refusing both would need an operator for volumes
+with two intact copies, and a root commit for every volume ten times a second is 700,000 a second in a fleet.
+
 ## What remains
 
 Take two runs that are equal until images of both caches are taken. In the first, both hosts lose power at that moment. In the second, one more

@@ -10,5 +10,4 @@ overwrite removes a range, and so does a successful read at the start of a lease
 
 **Test.** `UnreadableRecordTest.LostBlockIsCriticalAcrossLeasesUntilItIsOverwritten`.
 
-**Not fixed.** The commit waits only 2 s for a manager, so a crash during their outage can still lose the report. A block that a
-clone inherits, or that a revert brings back, is not listed.
+A crash without a manager, a clone and a revert needed [another fix](lost-blocks-of-other-layers-are-not-reported.md).

@@ -23,6 +23,5 @@ references, so a repaired catalog could free a clone's blocks, and a drive that 
 
 **Cost.** Each salvage loads the source's map first. A manager may read the hosts' logs.
 
-**Not fixed.** The records between the checkpoint and a lost one are unreachable, since only the successor names a record.
-The snapshots of such a volume accept no new clone. An export of an exact one runs without a reference, which no holder
+**Not fixed.** The snapshots of such a volume accept no new clone. An export of an exact one runs without a reference, which no holder
 could commit. If the map then returns and the snapshot is deleted, the export's reads fail.

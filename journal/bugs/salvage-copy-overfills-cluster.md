@@ -7,7 +7,10 @@ An independent tester (a model) found it by reading the fix that added the full 
 
 **Fix.** The copy waits while the share is zero, and a commit takes at most half of the share, or 256 KiB.
 
-**Test.** `LostMetadataSalvageTest.CopyWaitsForSpaceInAFullCluster` checks the wait, but not the remaining space.
+That did not suffice: 2.3 MiB still did not fit. The share shrinks on the assumption that hosts destage meanwhile, which a
+paused host does not. All shares together are half of the free space, so the copy now waits once it has halved the share,
+unless every lease holder with a log answers. The salvage's record keeps that share for a repeated command.
 
-**Not fixed.** The script still fails, with 2.3 MiB that do not fit. The cause is not confirmed: the share shrinks on the assumption
-that hosts destage meanwhile, which a paused host does not. Deleting the incomplete copy lets the destage finish.
+**Test.** `FullClusterSalvageTest`.
+
+**Cost.** A copy that needs over half of the free space waits until such a host is started or removed. The command names it.

@@ -107,6 +107,11 @@ class ThreadedCommittingVolume final : public ThreadedVolume<CommittingVolume> {
         [changes, slot = get_slot()] { return (*slot)->commit_changes(changes); });
   }
 
+  Future<Status> commit_acknowledged_sequence(Sequence sequence) override {
+    return get_channel().call<Status>(
+        [sequence, slot = get_slot()] { return (*slot)->commit_acknowledged_sequence(sequence); });
+  }
+
   Future<Result<RootState>> commit_revert(std::uint64_t snapshot_id) override {
     return get_channel().call<Result<RootState>>(
         [snapshot_id, slot = get_slot()] { return (*slot)->commit_revert(snapshot_id); });
@@ -154,6 +159,11 @@ class ThreadedLayeredVolume final : public ThreadedVolume<LayeredVolume> {
 
   Future<Status> renew_access() override {
     return get_channel().call<Status>([slot = get_slot()] { return (*slot)->renew_access(); });
+  }
+
+  Future<Result<bool>> check_for_lost_blocks() override {
+    return get_channel().call<Result<bool>>(
+        [slot = get_slot()] { return (*slot)->check_for_lost_blocks(); });
   }
 
   Future<Result<std::vector<BlockRange>>> find_changed_ranges(std::uint64_t other_snapshot_id,

@@ -90,6 +90,11 @@ class HeldVolume final : public CommittingVolume {
     co_return ChangedRoot{make_root_state(), *std::move(catalog)};
   }
 
+  Future<Status> commit_acknowledged_sequence(Sequence sequence) override {
+    const Result<CommitState> state = co_await volume_->commit_acknowledged_sequence(sequence);
+    co_return state.get_status();
+  }
+
   Future<Result<RootState>> commit_revert(std::uint64_t snapshot_id) override {
     const Sequence sequence = volume_->get_commit_state().destaged_sequence + 1;
     proto::RootChanges changes;

@@ -85,6 +85,10 @@ class OpenStripeVolume final : public StripeVolume {
     return continue_if_abandoned(commit_changes_alone(std::move(changes)));
   }
 
+  Future<Result<CommitState>> commit_acknowledged_sequence(Sequence sequence) override {
+    return continue_if_abandoned(raise_acknowledged_sequence(sequence));
+  }
+
   Future<Result<std::vector<BlockRange>>> find_inherited_ranges(BlockRange range) override {
     return reader_.find_inherited_ranges(range);
   }
@@ -221,6 +225,20 @@ class OpenStripeVolume final : public StripeVolume {
     CO_RETURN_IF_ERROR(status);
     co_await scheduler_.wait_for_commit_capacity(/*adds_entries=*/false);
     co_return co_await commit_root_changes(context_, changes);
+  }
+
+  Future<Result<CommitState>> raise_acknowledged_sequence(Sequence sequence) {
+    // The load reads the root, which must not change meanwhile.
+    Status status = co_await wait_for_map();
+    CO_RETURN_IF_ERROR(status);
+    const Semaphore::Permit permit = co_await context_.commit_mutex.acquire();
+    if (to_integer(sequence) > context_.root.acknowledged_sequence()) {
+      proto::Root root = context_.root;
+      root.set_acknowledged_sequence(to_integer(sequence));
+      status = co_await context_.publish_root(std::move(root));
+      CO_RETURN_IF_ERROR(status);
+    }
+    co_return get_commit_state();
   }
 
   Future<Result<CommitState>> insert_base_extents(std::vector<Extent> extents) {

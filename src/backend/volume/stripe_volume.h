@@ -96,6 +96,9 @@ class StripeVolume {
   // Added snapshots and reverts are ordered with writes, so it rejects them (kInvalidArgument).
   virtual Future<Result<CommitState>> commit_changes(proto::RootChanges changes) = 0;
 
+  // Raises only the root's acknowledged sequence, at any time. Abandoning it does not stop it.
+  virtual Future<Result<CommitState>> commit_acknowledged_sequence(Sequence sequence) = 0;
+
   // Returns the sorted parts of `range` where the volume or a snapshot has no committed entry, and
   // so reads a lower layer. Flattening copies these, and needs no other record of its progress.
   virtual Future<Result<std::vector<BlockRange>>> find_inherited_ranges(BlockRange range) = 0;

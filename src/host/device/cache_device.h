@@ -28,6 +28,7 @@ class CacheDevice {
 
   Result<WriteLog*> get_log() const;
   ReadCache& get_read_cache() { return *read_cache_; }
+  Status get_read_cache_status() const { return read_cache_device_.get_hang_status(); }
   std::uint64_t get_size_bytes() const { return size_bytes_; }
   std::uint64_t get_log_limit_bytes() const { return limit_bytes_; }
   // The dirty data that budgets and repairs may add up to. The rest of the log's largest extent is

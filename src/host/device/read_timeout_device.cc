@@ -7,8 +7,17 @@ namespace {
 
 constexpr Duration kReadTimeout = std::chrono::milliseconds(100);
 constexpr Duration kBypassDuration = std::chrono::seconds(1);
+constexpr Duration kHangTimeout = std::chrono::seconds(10);
 
 }  // namespace
+
+Status ReadTimeoutDevice::get_hang_status() const {
+  if (start_times_.empty() || loop_.get_time() < *start_times_.begin() + kHangTimeout) {
+    return {};
+  }
+  return make_error(ErrorCode::kTimeout, "a read of the read cache has waited for duration_s={}",
+                    (loop_.get_time() - *start_times_.begin()) / std::chrono::seconds(1));
+}
 
 Future<Result<Buffer>> ReadTimeoutDevice::read(std::uint64_t offset, std::uint64_t size_bytes) {
   Future<Result<Buffer>> result = read_within_limit(offset, size_bytes);
@@ -37,7 +46,9 @@ Future<Result<Buffer>> ReadTimeoutDevice::read_within_limit(std::uint64_t offset
 Future<> ReadTimeoutDevice::complete_read(Future<Result<Buffer>> read, Semaphore::Permit permit,
                                           Promise<Result<Buffer>> result) {
   const Semaphore::Permit held_permit = std::move(permit);
+  const auto start_time = start_times_.insert(start_times_.end(), loop_.get_time());
   Result<Buffer> bytes = co_await read;
+  start_times_.erase(start_time);
   result.set_value(std::move(bytes));
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "base/synchronization.h"
 #include "base/task_set.h"
 #include "io/device/device.h"
@@ -21,6 +23,9 @@ class ReadTimeoutDevice final : public Device {
   }
   Future<Status> sync() override { return device_.sync(); }
 
+  // An error while the device has not completed a read that began long ago.
+  Status get_hang_status() const;
+
  private:
   // A log write can wait behind this much, and a long wait makes its copy seem hung.
   static constexpr std::uint64_t kMaxInFlightBytes = 4 * kMiB;
@@ -38,6 +43,7 @@ class ReadTimeoutDevice final : public Device {
   // A read counts until the device completes it, since its buffer stays allocated until then.
   Semaphore in_flight_bytes_{kMaxInFlightBytes};
   TimePoint bypass_end_time_ = TimePoint::min();
+  std::multiset<TimePoint> start_times_;  // Of the reads in progress.
   TaskSet reads_;
 };
 

@@ -1,6 +1,7 @@
 #include "host/mirror/commit_witness.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/probe.h"
 #include "metadata/lease/witness_host.h"
@@ -16,8 +17,12 @@ constexpr Duration kQueryRetryInterval = std::chrono::milliseconds(200);
 
 }  // namespace
 
-WitnessSender::WitnessSender(const CopyClient& client, const proto::Fragment& fragment)
-    : client_(client), epoch_(Epoch{fragment.epoch()}), host_(get_witness_host(fragment)) {
+WitnessSender::WitnessSender(const CopyClient& client, const proto::Fragment& fragment,
+                             std::function<void(Sequence)> on_unwitnessed_commit)
+    : client_(client),
+      epoch_(Epoch{fragment.epoch()}),
+      host_(get_witness_host(fragment)),
+      on_unwitnessed_commit_(std::move(on_unwitnessed_commit)) {
   if (!host_.empty()) {
     tasks_.add_task(send_commits());
   }
@@ -52,6 +57,7 @@ Future<> WitnessSender::send_commit(Sequence sequence) {
     failure_count_ = 0;
     co_return;
   }
+  on_unwitnessed_commit_(committed_sequence_);
   if (const TimePoint now = client_.get_loop().get_time();
       now >= failure_time_ + kFailureInterval) {
     failure_time_ = now;

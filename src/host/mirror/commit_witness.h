@@ -4,6 +4,7 @@
 // rollback of both copies is detected. No write waits for it. A recovery does if both copies have
 // restarted.
 
+#include <functional>
 #include <string>
 
 #include "base/synchronization.h"
@@ -17,11 +18,16 @@ namespace twinblk {
 // a row, and otherwise coalesced.
 class WitnessSender {
  public:
-  WitnessSender(const CopyClient& client, const proto::Fragment& fragment);
+  // `on_unwitnessed_commit` gets each commit that no witness has received.
+  WitnessSender(const CopyClient& client, const proto::Fragment& fragment,
+                std::function<void(Sequence)> on_unwitnessed_commit);
 
   void record_commit(Sequence sequence) {
     committed_sequence_ = sequence;
     changed_.notify_all();
+    if (host_.empty()) {
+      on_unwitnessed_commit_(sequence);
+    }
   }
   // True if the witness has failed every call of a long period.
   bool has_failed() const { return failure_count_ >= kMaxFailureCount; }
@@ -36,6 +42,7 @@ class WitnessSender {
   const CopyClient& client_;
   Epoch epoch_;
   std::string host_;
+  std::function<void(Sequence)> on_unwitnessed_commit_;
   Sequence committed_sequence_{};
   Sequence sent_sequence_{};
   int failure_count_ = 0;  // Since the last success, and at most one for each kFailureInterval.

@@ -302,6 +302,7 @@ CopyService::Reply<proto::RenewLeaseResponse> CopyService::handle_request(
   VolumeState& state = volumes_[volume_id];
   state.last_contact_time = loop_.get_time();
   state.lease_expiry = state.last_contact_time + kLeasePeriod;
+  state.usage = request.body.usage();
   const BudgetAllocator::Claim claim{request.body.paid_iops(), request.body.is_local(),
                                      state.lease_expiry, request.body.dirty_bytes()};
   const BudgetAllocator::Grant grant = budgets_.grant_budget(
@@ -369,6 +370,7 @@ CopyService::Reply<proto::CopyReport> CopyService::handle_request(
   // I6: an earlier process may have granted a lease just before this one started.
   const TimePoint expiry = std::max({now, state.lease_expiry, start_time_ + kLeasePeriod});
   report.set_lease_remaining_ns(static_cast<std::uint64_t>((expiry - now).count()));
+  *report.mutable_usage() = state.usage;
   options_.release_lease(volume_id, lease_epoch);
   if (log_.is_ok()) {
     describe_contents(volume_id, report);

@@ -120,6 +120,7 @@ class CopyService {
     std::string stopping_host;
     TimePoint restart_deadline;
     std::optional<RecordKey> committed_end;
+    proto::UsageReport usage;
   };
 
   bool has_stalled_reads() const;

@@ -60,7 +60,7 @@ FragmentWriter::FragmentWriter(const CopyClient& client, const proto::Fragment& 
       copies_{{{{client, get_fragment_copy(fragment, 0), epoch_}},
                {{client, get_fragment_copy(fragment, 1), epoch_}}}},
       next_sequence_(Sequence{fragment.first_sequence()}),
-      witness_(client, fragment) {
+      witness_(client, fragment, options_.on_unwitnessed_commit) {
   for (std::size_t index = 0; index < kCopyCount; ++index) {
     tasks_.add_task(renew_lease_periodically(index));
   }

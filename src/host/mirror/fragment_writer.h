@@ -31,6 +31,7 @@ struct FragmentWriterOptions {
   std::function<void()> on_change;
   // The cost of the untrimmed records of earlier fragments.
   std::function<std::uint64_t()> get_sealed_bytes = [] { return std::uint64_t{0}; };
+  std::function<void(Sequence)> on_unwitnessed_commit = [](Sequence) {};  // See WitnessSender.
 };
 
 // Names data that was sent ahead of its record. Only the writer that returned it uses it.

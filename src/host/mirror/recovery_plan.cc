@@ -305,14 +305,14 @@ Sequence find_highest_trim_sequence(const proto::VolumeRecord& record, const Cop
   }
   std::uint64_t trim_sequence = record.trim_sequence();
   for (const proto::Fragment& fragment : record.fragments()) {
-    // I7: a copy that was silent during a drop may have a trim point that hides the records which
-    // were served in place of the dropped ones. None was served while its fragment is still open.
-    if (fragment.is_sealed() && fragment.epoch() <= drop_epoch &&
-        !fragment.is_rollback_risk_accepted()) {
-      continue;
-    }
+    // I7: a copy that was silent during a drop may have a trim point beyond the dropped records. If
+    // it has an anchor, the root includes them, and every holder since has served them from there.
+    // One of an earlier release hides the records that were served in their place.
+    const bool needs_anchor = fragment.is_sealed() && fragment.epoch() <= drop_epoch &&
+                              !fragment.is_rollback_risk_accepted();
     for (const auto& [host, report] : reports) {
-      if (has_copy_on_host(fragment, host)) {
+      if (has_copy_on_host(fragment, host) &&
+          (!needs_anchor || decode_root_anchor(report.body) != RootVersion())) {
         trim_sequence = std::max(trim_sequence, report.body.trim_sequence());
       }
     }

@@ -304,6 +304,7 @@ void FragmentSupervisor::start_writer(const proto::Fragment& fragment) {
             request.set_weight(scope_.metadata.get_record().weight());
             request.set_dirty_bytes(
                 index_.get_cost_bytes(index_.get_trim_sequence(), index_.get_committed_sequence()));
+            *request.mutable_usage() = scope_.metadata.get_usage().make_report();
             request.set_activity(commit_queue_.get_admission().get_activity(request.is_local()));
           },
       .on_window = std::bind_front(&VolumeAdmission::set_window, &commit_queue_.get_admission()),
@@ -317,7 +318,8 @@ void FragmentSupervisor::start_writer(const proto::Fragment& fragment) {
           [this, last_sequence = index_.get_committed_sequence()] {
             const Sequence trimmed = index_.get_trim_sequence();
             return trimmed < last_sequence ? index_.get_cost_bytes(trimmed, last_sequence) : 0;
-          }};
+          },
+      .on_unwitnessed_commit = std::bind_front(&RootWitness::record_commit, &scope_.root_witness)};
   writer_ = std::make_unique<FragmentWriter>(scope_.copies, fragment, std::move(options));
   commit_queue_.set_writer(*writer_, open_time_);
   scope_.metadata.notify_changed();

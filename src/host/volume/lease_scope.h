@@ -1,5 +1,6 @@
 #pragma once
 
+#include "host/destage/root_witness.h"
 #include "host/mirror/copy_client.h"
 #include "host/mirror/log_reader.h"
 #include "host/snapshot/pending_snapshots.h"
@@ -37,6 +38,7 @@ struct LeaseScope {
   CopyClient copies;
   LogReader log_reader;
   PendingSnapshots pending_snapshots{metadata.get_record()};
+  RootWitness root_witness;
   bool is_ended = false;
   RecoveryWait recovery_wait = RecoveryWait::kNone;
 };

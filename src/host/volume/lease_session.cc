@@ -207,6 +207,7 @@ Future<> LeaseSession::release_when_empty() {
     co_await scope_.metadata.wait_for_change();
   }
   co_await destager_->wait_for_loss_verification();
+  co_await store_recovered_usage(scope_.metadata);
   root_session_->release_when_idle(index.get_destaged_sequence());
 }
 

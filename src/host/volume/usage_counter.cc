@@ -13,10 +13,23 @@ constexpr Duration kStoreInterval = std::chrono::minutes(15);
 // The transactions of the volume's next host come first.
 constexpr Duration kFinalStoreDelay = std::chrono::seconds(2);
 
-Future<> wait_until_moved(VolumeMetadata& metadata) {
-  while (metadata.get_local_generation() != 0 || !metadata.get_usage().has_unstored_counts()) {
+bool has_recovered_usage(VolumeMetadata& metadata) {
+  const UsageCounter& usage = metadata.get_usage();
+  return usage.find_recovered_report() &&
+         metadata.get_record().lease().host() == usage.make_report().host();
+}
+
+Future<> wait_until_due(VolumeMetadata& metadata) {
+  while ((metadata.get_local_generation() != 0 || !metadata.get_usage().has_unstored_counts()) &&
+         !has_recovered_usage(metadata)) {
     co_await metadata.wait_for_change();
   }
+}
+
+bool exceeds_stored_report(const proto::UsageRecord& usage, const proto::UsageReport& report) {
+  const proto::UsageReport* stored = find_usage_report(usage, report);
+  return stored != nullptr && (report.read_bytes() > stored->read_bytes() ||
+                               report.write_bytes() > stored->write_bytes());
 }
 
 }  // namespace
@@ -52,8 +65,8 @@ void UsageCounter::fill_request(proto::UpdateLeaseRequest& request) {
     request.set_used_bytes(*used_bytes);
   }
   // The empty report of a mirror would displace that of a host with a guest.
-  if (record_.attachment().host() == sent_report_.host() || request.has_migration_step() ||
-      has_unstored_counts()) {
+  if (!request.has_usage() && (record_.attachment().host() == sent_report_.host() ||
+                               request.has_migration_step() || has_unstored_counts())) {
     *request.mutable_previous_usage() = std::exchange(sent_report_, make_report());
     *request.mutable_usage() = sent_report_;
   }
@@ -68,12 +81,28 @@ proto::UsageRecord UsageCounter::compute_totals() const {
 }
 
 bool UsageCounter::has_unstored_counts() const {
-  const proto::UsageReport* stored = find_usage_report(record_.usage(), sent_report_);
-  if (stored == nullptr) {
-    return false;
+  return exceeds_stored_report(record_.usage(), make_report());
+}
+
+void UsageCounter::add_recovered_report(const proto::UsageReport& report) {
+  if (report.counter_id() != sent_report_.counter_id() || report.host() != sent_report_.host()) {
+    std::erase_if(recovered_reports_, [&](const proto::UsageReport& known) {
+      return known.SerializeAsString() == report.SerializeAsString();
+    });
+    recovered_reports_.push_back(report);
   }
-  const proto::UsageReport report = make_report();
-  return report.read_bytes() > stored->read_bytes() || report.write_bytes() > stored->write_bytes();
+  std::erase_if(recovered_reports_, [this](const proto::UsageReport& known) {
+    return !exceeds_stored_report(record_.usage(), known);
+  });
+}
+
+std::optional<proto::UsageReport> UsageCounter::find_recovered_report() const {
+  for (const proto::UsageReport& report : recovered_reports_) {
+    if (exceeds_stored_report(record_.usage(), report)) {
+      return report;
+    }
+  }
+  return std::nullopt;
 }
 
 bool has_unstored_usage(VolumeMetadata& metadata) {
@@ -88,10 +117,20 @@ Future<> store_usage(VolumeMetadata& metadata) {
   }
 }
 
+Future<> store_recovered_usage(VolumeMetadata& metadata) {
+  if (!metadata.is_deleted() && has_recovered_usage(metadata)) {
+    proto::UpdateLeaseRequest request;
+    request.mutable_report_usage();
+    *request.mutable_usage() = *metadata.get_usage().find_recovered_report();
+    std::ignore = co_await metadata.update_lease(std::move(request));
+  }
+}
+
 Future<> store_usage_continuously(EventLoop& loop, VolumeMetadata& metadata) {
   while (!metadata.is_deleted()) {
-    co_await wait_at_most(loop, kStoreInterval, wait_until_moved(metadata));
+    co_await wait_at_most(loop, kStoreInterval, wait_until_due(metadata));
     co_await loop.sleep_for(kFinalStoreDelay);
+    co_await store_recovered_usage(metadata);
     co_await store_usage(metadata);
   }
 }

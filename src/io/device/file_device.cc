@@ -7,6 +7,7 @@
 #include <sys/vfs.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "io/device/device_file_state.h"
 #include "io/device/file_device_transfer.h"
@@ -173,8 +174,12 @@ class FileDevice final : public Device {
     }
 
     void handle_completion(int result) override {
-      if (transfer.advance(result)) {
+      const bool was_delayed = std::exchange(delay.tv_nsec, 0) > 0;
+      if (!was_delayed && transfer.advance(result)) {
         complete();
+      } else if (!was_delayed && transfer.get_retry_delay() > Duration()) {
+        delay.tv_nsec = std::chrono::nanoseconds(transfer.get_retry_delay()).count();
+        io_uring_prep_timeout(device.reactor_->allocate_submission(*this), &delay, 0, 0);
       } else {
         submit();
       }
@@ -198,6 +203,7 @@ class FileDevice final : public Device {
 
     FileDevice& device;
     Transfer transfer;
+    __kernel_timespec delay{};  // Not zero while the submission is a timeout.
     Promise<T> promise;
   };
 

@@ -8,6 +8,7 @@
 #include <fstream>
 #include <vector>
 
+#include "io/device/file_device_transfer.h"
 #include "io/test_fixture.h"
 
 namespace twinblk {
@@ -45,6 +46,21 @@ TEST_P(FileDeviceTest, NewFileIsAllocatedAndZeroedDespiteAnInterruptedCreation) 
   EXPECT_TRUE(has_contents(*open_device(), 0, Buffer::allocate_zeroed(kFileSize)));
   EXPECT_GE(get_allocated_bytes(), kFileSize);
   EXPECT_FALSE(std::filesystem::exists(options.path.string() + ".twinblk.tmp"));
+}
+
+TEST(TransferTest, RepeatedRefusalsDelayTheNextSubmission) {
+  using namespace std::chrono_literals;
+  file_device_internal::Transfer transfer(file_device_internal::OperationKind::kRead, 0,
+                                          {Buffer::allocate(2 * kBlockSize)}, 0, SIZE_MAX);
+  ASSERT_FALSE(transfer.advance(-EAGAIN));
+  EXPECT_EQ(transfer.get_retry_delay(), Duration());
+  for (int count = 0; count < 100; ++count) {
+    ASSERT_FALSE(transfer.advance(-ECANCELED));
+    ASSERT_GE(transfer.get_retry_delay(), 100us);
+    ASSERT_LT(transfer.get_retry_delay(), 20ms);
+  }
+  ASSERT_FALSE(transfer.advance(kBlockSize));
+  EXPECT_EQ(transfer.get_retry_delay(), Duration());
 }
 
 TEST_P(FileDeviceTest, SparseFileIsNotAllocated) {

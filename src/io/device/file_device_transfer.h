@@ -109,13 +109,22 @@ class Transfer {
     return access.has_faulted() ? -EIO : position - (mapping + offset_);
   }
 
+  // Before the next submission. It grows while the kernel keeps refusing the operation.
+  Duration get_retry_delay() const {
+    return refusal_count_ < 2
+               ? Duration()
+               : std::chrono::microseconds(std::int64_t{25} << std::min(refusal_count_, 9U));
+  }
+
   // Accounts for the result of one system call. Returns true if the operation has ended.
   bool advance(ssize_t result) {
     // These mean that nothing was attempted, not that the device failed. io_uring cancels an
     // operation for which it cannot create a worker.
     if (result == -EAGAIN || result == -EINTR || result == -ECANCELED) {
+      ++refusal_count_;
       return false;
     }
+    refusal_count_ = 0;
     if (result < 0 || (result == 0 && first_vector_ < vectors_.size())) {
       error_number_ = result < 0 ? static_cast<int>(-result) : ENODATA;
       return true;
@@ -153,6 +162,7 @@ class Transfer {
   absl::InlinedVector<iovec, 4, PoolAllocator<iovec>> vectors_;
   std::size_t first_vector_ = 0;
   int error_number_ = 0;
+  unsigned refusal_count_ = 0;  // Since the last progress.
 };
 
 }  // namespace twinblk::file_device_internal

@@ -106,7 +106,9 @@ Status validate_processes(const proto::VolumeView& view, const proto::UpdateLeas
 }
 
 void apply_usage(proto::VolumeRecord& record, const proto::UpdateLeaseRequest& request) {
-  if (request.usage().host() == request.caller().host()) {
+  // The lease holder stores what the log's copies have received from an earlier owner.
+  if (request.usage().host() == request.caller().host() ||
+      (request.has_report_usage() && request.caller().host() == record.lease().host())) {
     add_usage_report(*record.mutable_usage(), request.usage(), request.previous_usage());
   }
   if (request.has_used_bytes() && decode_root_anchor(request) >= decode_root_anchor(record)) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <memory>
 #include <optional>
+#include <set>
+#include <string>
 #include <vector>
 
 #include "backend/api/extents.h"
@@ -12,6 +14,7 @@
 #include "manager/images/parent_chain.h"
 #include "manager/images/snapshot_access.h"
 #include "manager/keys/master_keys.h"
+#include "manager/status/fleet_survey.h"
 #include "manager/volumes/block_scan.h"
 #include "manager/volumes/unreadable_ranges.h"
 #include "manager/volumes/volume_roots.h"
@@ -184,13 +187,47 @@ class SalvageScan {
     }
     const stripe::GroupDirectory& groups = context_.volume_roots->get_groups();
     const std::string pending_step = operation_.pending_step;
-    while (groups.get_space().host_share_bytes == 0) {
-      operation_.pending_step = pending_step + ", and the storage nodes are full";
+    proto::Salvage& salvage = *name_.mutable_salvage();
+    while (true) {
+      const std::uint64_t share_bytes = groups.get_space().host_share_bytes;
+      // A host that answers destages as its share shrinks. A silent one may still have all of the
+      // former share, and all such shares are half of the space that was free then.
+      std::string silent_host;
+      if (share_bytes < salvage.granted_share_bytes() / 2) {
+        silent_host = co_await find_silent_lease_holder();
+      }
+      if (share_bytes > 0 && silent_host.empty()) {
+        if (share_bytes < salvage.granted_share_bytes() / 2 || salvage.granted_share_bytes() == 0) {
+          salvage.set_granted_share_bytes(share_bytes);
+        }
+        operation_.pending_step = pending_step;
+        co_return std::clamp(share_bytes / 2 / kBlockSize, kMinCopyBlockCount,
+                             kScanBatchBlockCount);
+      }
+      operation_.pending_step =
+          share_bytes == 0 ? pending_step + ", and the storage nodes are full"
+                           : fmt::format(
+                                 "{}, and the free space is kept for the dirty data of {}, "
+                                 "which does not answer; start or remove it",
+                                 pending_step, silent_host);
       co_await context_.loop.sleep_for(kSpacePollInterval);
     }
-    operation_.pending_step = pending_step;
-    co_return std::clamp(groups.get_space().host_share_bytes / 2 / kBlockSize, kMinCopyBlockCount,
-                         kScanBatchBlockCount);
+  }
+
+  // Returns an empty name if every host that may destage a log answers.
+  Future<std::string> find_silent_lease_holder() {
+    std::set<ShardId> shards;
+    for (const auto& [volume_id, volume] : context_.cache.get_volumes()) {
+      const proto::NodeRecord* node = context_.cache.find_node(volume.lease().host());
+      if (node != nullptr && !node->is_removed() && !volume.fragments().empty() &&
+          volume_id != name_.salvage().source_volume_id()) {
+        shards.insert({node->name(), get_shard_index(*node, volume)});
+      }
+    }
+    const FleetSurvey survey = co_await survey_shards(context_, std::move(shards), target_.id());
+    const auto silent =
+        std::ranges::find_if(survey, [](const auto& entry) { return !entry.second.is_ok(); });
+    co_return silent == survey.end() ? std::string() : silent->first.node_name;
   }
 
   // Commits `extents` and, on top of them, the log's. Updates `unreadable` accordingly.

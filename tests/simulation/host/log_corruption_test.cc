@@ -124,7 +124,9 @@ class JointRollbackTest : public LogCorruptionTest {
   // The snapshots hold a record that is overwritten afterwards.
   void start_and_overwrite_after_snapshots() {
     start_cluster();
-    witness = &cluster->get_node(get_witness_host(read_record().fragments(0)));
+    if (const std::string host = get_witness_host(read_record().fragments(0)); !host.empty()) {
+      witness = &cluster->get_node(host);
+    }
     ASSERT_OK(write_block(*owner, 0, 1));
     for (SimulatedNode* host : {owner, mirror}) {
       snapshots[host->name] = host->devices.front()->take_snapshot();
@@ -322,6 +324,51 @@ TEST_F(JointRollbackTest, WriteThatOnlyALateWitnessSawIsNotServedStale) {
   ASSERT_FALSE(read.is_ready());
   cluster->get_fabric().set_isolated(witness->name, false);
   EXPECT_EQ(run_operation(std::move(read)).get_status().get_code(), ErrorCode::kRefused);
+}
+
+TEST_F(JointRollbackTest, RootDetectsTheRollbackInAClusterOfTwoHosts) {
+  options.host_count = 2;
+  should_lose_witness = false;
+  start_and_overwrite_after_snapshots();
+  simulator->run_for(120ms);
+  roll_back_both_hosts(/*should_restart_managers=*/true);
+  EXPECT_EQ(get_read_error(0), ErrorCode::kRefused);
+}
+
+TEST_F(JointRollbackTest, RootDetectsTheRollbackWhileTheWitnessIsDown) {
+  start_and_overwrite_after_snapshots();
+  cluster->crash_node(*witness, CrashMode::kPowerLoss);
+  ASSERT_OK(write_block(*owner, 0, 3));
+  simulator->run_for(1100ms);
+  roll_back_both_hosts(/*should_restart_managers=*/true);
+  EXPECT_EQ(get_read_error(0), ErrorCode::kRefused);
+}
+
+// The witness receives the write, and returns with an empty device.
+class EmptiedWitnessRun final : public JointRollbackTest {
+ public:
+  bool is_rollback_detected(Duration delay) {
+    start_and_overwrite_after_snapshots();
+    simulator->run_for(delay);
+    roll_back_both_hosts(/*should_restart_managers=*/true);
+    const Result<int> value = run_operation(get_guest(*owner).read_block(0));
+    return !value.is_ok() || *value == 2;
+  }
+
+ private:
+  void TestBody() override {}
+};
+
+TEST(EmptiedWitnessTest, RollbackOfBothCopiesIsDetected) {
+  std::chrono::milliseconds delay = 20ms;
+  for (const std::chrono::milliseconds next_delay : {2000ms, 12000ms, 60000ms}) {
+    if (EmptiedWitnessRun().is_rollback_detected(delay)) {
+      break;
+    }
+    delay = next_delay;
+  }
+  expect_at_most("undetected_rollback_ms", static_cast<double>(delay.count()), 20,
+                 ExpectedFailure{.regression_limit = 12000});
 }
 
 TEST_F(JointRollbackTest, RemovedWitnessIsReplaced) {

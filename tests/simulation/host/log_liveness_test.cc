@@ -142,6 +142,16 @@ TEST_F(DrainedLastMirrorTest, HostStaysUnusedUntilUndrain) {
   ASSERT_OK(run_operation(std::move(write), 3s));
 }
 
+TEST_F(DrainedLastMirrorTest, WriteCompletesWithoutAnOperator) {
+  admin::v1::ShowVolumeRequest request;
+  request.set_name(kVolumeName);
+  const auto volume = run_operation(cluster->call_manager(&Manager::show_volume, request, 20s));
+  const bool names_command = volume->problem().find("node undrain") != std::string::npos;
+  // The second step is to find out which command ends the wait.
+  const int step_count = write.is_ready() ? 0 : 2 - (names_command ? 1 : 0);
+  expect_at_most("operator_step_count", step_count, 0, ExpectedFailure{.regression_limit = 1});
+}
+
 TEST_F(LogLivenessTest, BacklogOnHungMirrorDeviceIsCopied) {
   start_cluster();
   set_backend_reachable(*owner, false);

@@ -332,7 +332,7 @@ class MissedDropTest : public SealedTailTest {
     set_managers_reachable(true);
   }
 
-  Status lose_holder_after_seal_and_attach() {
+  void lose_holder_after_seal() {
     EXPECT_TRUE(simulator->run_until(
         [this] {
           const proto::VolumeRecord record = read_record();
@@ -344,7 +344,6 @@ class MissedDropTest : public SealedTailTest {
     cluster->start_node(*owner);
     cluster->get_fabric().set_isolated(trimmed_host->name, false);
     set_units_reachable_from_hosts(true);
-    return run_operation(attach_volume(*mirror));
   }
 
   SimulatedNode* holder = nullptr;
@@ -373,13 +372,14 @@ TEST_F(MissedDropTest, NextLeaseOfHolderStoresItsUnreportedTrimPoint) {
   ASSERT_NO_FATAL_FAILURE(fail_over_with_pending_tail());
   cluster->get_fabric().set_link_blocked(trimmed_host->name, holder->name, true);
   ASSERT_NO_FATAL_FAILURE(trim_one_copy_and_start_drop());
-  ASSERT_OK(lose_holder_after_seal_and_attach());
+  lose_holder_after_seal();
+  ASSERT_OK(run_operation(attach_volume(*mirror)));
   EXPECT_EQ(read_block(*mirror, 0), 1);
   EXPECT_EQ(read_block(*mirror, 2), 4);
   EXPECT_EQ(read_block(*mirror, kTailBlock), 2);
 }
 
-TEST_F(MissedDropTest, LossOfTheOtherCopyIsRefusedUntilTheRiskIsAccepted) {
+TEST_F(MissedDropTest, CopyThatMissedTheDropServesAfterTheLossOfTheOther) {
   options.destage_delay = 1s;
   ASSERT_NO_FATAL_FAILURE(fail_over_with_pending_tail());
   cluster->get_fabric().set_link_blocked(trimmed_host->name, holder->name, true);
@@ -387,12 +387,14 @@ TEST_F(MissedDropTest, LossOfTheOtherCopyIsRefusedUntilTheRiskIsAccepted) {
   // The root would tell any later holder the trim point.
   set_backend_reachable_from_hosts(false);
   ASSERT_NO_FATAL_FAILURE(drop_tail_in_takeover());
-  ASSERT_EQ(lose_holder_after_seal_and_attach().get_code(), ErrorCode::kRefused);
+  lose_holder_after_seal();
+  Future<Status> attach = attach_volume(*mirror);
+  simulator->run_for(12s);
   set_backend_reachable_from_hosts(true);
-  remove_lost_host(*holder);
-  simulator->run_for(5s);
+  ASSERT_OK(run_operation(std::move(attach)));
   EXPECT_EQ(read_block(*mirror, 0), 1);
   EXPECT_EQ(read_block(*mirror, 2), 4);
+  EXPECT_EQ(read_block(*mirror, kTailBlock), 2);
 }
 
 TEST_F(SealedTailTest, DiscardInDroppedTailTakesEffectWithoutDelay) {

@@ -213,20 +213,47 @@ TEST_F(LostMetadataSalvageTest, CopyIncludesTheBlocksBeyondTheSizeInTheBackup) {
   EXPECT_EQ(read_blocks("copy", kLastRange), 2);
 }
 
-TEST_F(LostMetadataSalvageTest, CopyWaitsForSpaceInAFullCluster) {
-  constexpr std::uint64_t kStepBlockCount = 256;
-  constexpr std::uint64_t kBlockCount = 40 * kMiB / kBlockSize;
-  start_cluster({0, 64}, kBlockCount * kBlockSize);
-  for (std::uint64_t block = 0; block < kBlockCount; block += kStepBlockCount) {
-    write_blocks("source", {block, kStepBlockCount}, 2);
+class FullClusterSalvageTest : public LostMetadataSalvageTest {
+ protected:
+  // The source's copy does not fit.
+  void SetUp() override {
+    constexpr std::uint64_t kStepBlockCount = 256;
+    constexpr std::uint64_t kBlockCount = 40 * kMiB / kBlockSize;
+    start_cluster({0, 64}, kBlockCount * kBlockSize);
+    for (std::uint64_t block = 0; block < kBlockCount; block += kStepBlockCount) {
+      write_blocks("source", {block, kStepBlockCount}, 2);
+    }
+    write_checkpoint();
+    write_blocks("source", {11, 1}, 3);
+    apply_command(&Manager::destage_volume, "source");
+    ASSERT_NO_FATAL_FAILURE(corrupt_last_commit_record());
+    restart_owner();
+    simulator.run_for(20s);
   }
-  write_checkpoint();
-  write_blocks("source", {11, 1}, 3);
-  apply_command(&Manager::destage_volume, "source");
-  ASSERT_NO_FATAL_FAILURE(corrupt_last_commit_record());
-  restart_owner();
-  simulator.run_for(20s);
+};
+
+TEST_F(FullClusterSalvageTest, CopyWaitsForSpace) {
   EXPECT_THAT(get_status(salvage_volume()).get_message(), HasSubstr("the storage nodes are full"));
+}
+
+TEST_F(FullClusterSalvageTest, CopyLeavesTheSpaceOfASilentHostsDirtyData) {
+  auto request = make_request<admin::v1::CreateVolumeRequest>("tenant");
+  request.set_size_bytes(kMiB);
+  request.set_paid_iops(1000);
+  ASSERT_OK(get_status(run_command(&Manager::create_volume, request)));
+  attach_volume("tenant", "host1");
+  write_blocks("tenant", {0, 16}, 2);
+  const std::uint64_t initial_bytes = get_allocated_bytes();
+  const std::vector<SimulatedNode*> hosts = lose_both_copies("tenant");
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_THAT(get_status(salvage_volume()).get_message(), HasSubstr("dirty data of host1"));
+  }
+  const std::uint64_t copied_bytes = get_allocated_bytes() - initial_bytes;
+  for (SimulatedNode* host : hosts) {
+    cluster->start_node(*host);
+  }
+  EXPECT_THAT(get_status(salvage_volume()).get_message(), HasSubstr("the storage nodes are full"));
+  EXPECT_LT(copied_bytes, (get_allocated_bytes() - initial_bytes) * 3 / 4);
 }
 
 TEST_F(LostMetadataSalvageTest, CopyHasTheEncryptedLogOfADestroyedRoot) {
@@ -285,6 +312,32 @@ TEST_F(LostMetadataSalvageTest, CopyHasTheCodedStripesOfADestroyedRoot) {
     EXPECT_EQ(read_blocks("copy", {index * 256, kStripeBlockCount}), 2);
   }
   EXPECT_EQ(read_blocks("copy", {3000, 1}), 3);
+}
+
+TEST_F(LostMetadataSalvageTest, CloneOfADestroyedRootIsSalvagedAndFlattened) {
+  options.storage_count = 9;
+  start_cluster({0, 64}, kMiB);
+  create_image("base");
+  const std::vector<SimulatedNode*> lost_nodes = list_root_nodes(read_source());
+  const auto shares_lost_node = [&] {
+    return std::ranges::any_of(list_root_nodes(read_source()), [&](const SimulatedNode* node) {
+      return std::ranges::count(lost_nodes, node) > 0;
+    });
+  };
+  while (shares_lost_node()) {
+    delete_volume("source");
+    attach_new_clone("source", "base", "host0");
+  }
+  destroy_nodes(lost_nodes);
+  restart_owner();
+  simulator.run_for(10s);
+  write_blocks("source", {10, 4}, 2);
+  const Result<admin::v1::Volume> copy = salvage_volume();
+  ASSERT_OK(copy.get_status());
+  EXPECT_EQ(copy->unreadable_bytes(), kMiB - 4 * kBlockSize);
+  apply_command(&Manager::flatten_volume, "copy");
+  attach_volume("copy", "host1");
+  EXPECT_EQ(read_blocks("copy", {10, 4}), 2);
 }
 
 TEST_F(LostMetadataSalvageTest, RootLeaseOfARefusedVolumeBlocksNoDrain) {

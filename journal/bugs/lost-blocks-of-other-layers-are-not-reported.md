@@ -1,0 +1,19 @@
+# Health, `volume check` and `volume salvage` missed inherited and reverted lost blocks
+
+Independent testers (models) found it in their parts `fixes_of_space`, `ops` and `record`. The scripts are
+`clone_with_lost_block_refuses_salvage` and `overwritten_lost_blocks_keep_health_critical`. With over 64 lost ranges, the
+health also stayed `critical` after all were overwritten.
+
+**Cause.** The volume's record listed only what its own destage had marked. `volume check` and the salvage's precondition
+read only the volume's own root.
+
+**Fix.** The map is the source of the list. If a root of the chain has ever marked a block, each new lease holder reads the
+lost entries in the background and replaces the recorded ranges. A lease that only reverts waits for that. `volume check`
+also reads the blocks that the parent and the legacy layer supply, and the salvage asks the ancestors' roots.
+
+**Test.** `LostBlockReportTest`.
+
+**Cost.** Each lease of such a volume reads its whole map once. The check of a clone reads its inherited blocks.
+
+**Not fixed.** A clone is listed only once it has had a lease for 5 s. An unconverted block without an intact copy appears in
+`volume check` and as the volume's `problem`, but not in the health.

@@ -1,0 +1,37 @@
+# A salvage zeroed blocks whose stripes had survived
+
+An independent tester (a model) found it by reading the decisions of the stripe backend. The scripts are
+`destroyed_root_loses_intact_log` and `lost_commit_record_loses_whole_volume`. Without the root or the checkpoint, the copy
+had none of their blocks. A lost commit record also hid the records between it and the checkpoint.
+
+**Cause.** The salvage only followed pointers, although each data stripe ends in a summary of its blocks.
+
+**Fix.** It lists the volume's stripes on all drives. The drives' own checksums replace the pointer's, and the last page is
+decoded if its unit is gone.
+
+| Lost | The search uses |
+|---|---|
+| The root | The newest checkpoint, and the commit records after it |
+| A commit record | The records before it, and the other stripes of its commit |
+| The checkpoint | The summaries of the data stripes, in the order of their ids, and the records in their tails |
+
+A revert to a snapshot that only the lost part named was skipped, so the copy showed reverted blocks. It now hides the
+generations since the last missing record. A converted block whose commit is lost failed the whole salvage, because its
+chunk was freed; it is now listed. That change has no test. A snapshot never read zeroes there: a freed chunk fails its reads.
+
+**Test.** `DamagedMapTest.RemainingState*` and `StripesAloneYieldTheContentsAtAnyTime`;
+`LostMetadataSalvageTest.CopyHasTheBlocksOfALostCheckpoint` and `CopyHasTheCodedStripesOfADestroyedRoot`.
+
+**Cost.** The search reads one whole unit of each stripe that it visits. Such a copy has `has_outdated_blocks`: a block
+whose last write was in a lost stripe can have earlier contents, where it used to be zeroed with all the others.
+
+## What remains
+
+- The blocks of a lost stripe cannot be listed. Take two runs that differ only in the address of one write, which is
+  destaged into a stripe of its own and trimmed from logs that are then reused. Once that stripe's drives are destroyed,
+  all other drives have the same bytes, since the root and the next record hold only its pointer. The pointer's checksum
+  differs, but 32 bits cannot determine the addresses of up to 1,024 blocks.
+- Without a checkpoint, the search stops after 32 GiB of the newest stripes, since their entries stay in the manager's memory.
+  It also cannot tell a relocated block from a write that overtook the relocation, or know an earlier revert or discard.
+- Without a root, the copy lacks the blocks of the parent and those with an ancestor's key. It lists them.
+- The source stays refused, so its snapshots cannot be cloned.
