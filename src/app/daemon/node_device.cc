@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <fstream>
+#include <future>
 
 #include "app/daemon/process_restart.h"
 #include "app/daemon/threads/detached_thread.h"
@@ -81,6 +82,24 @@ Result<DeviceFile> open_device_file(DeviceFileOptions options) {
   }
   options.lock_timeout = std::chrono::seconds(4);
   return DeviceFile::open(options);
+}
+
+// A hung device or file system blocks the system calls of open_device_file(). Only the creation of
+// a file may take long.
+Result<DeviceFile> open_unless_hung(const DeviceFileOptions& options) {
+  constexpr std::chrono::seconds kTimeout(30);
+  const auto is_creating = std::make_shared<std::atomic<bool>>(false);
+  const auto task = std::make_shared<std::packaged_task<Result<DeviceFile>()>>([=] {
+    std::error_code error;
+    *is_creating = !std::filesystem::exists(options.path, error);
+    return open_device_file(options);
+  });
+  std::future<Result<DeviceFile>> file = task->get_future();
+  start_detached_thread([task] { (*task)(); });
+  if (file.wait_for(kTimeout) == std::future_status::timeout && !*is_creating) {
+    return make_error(ErrorCode::kTimeout, "it did not open within timeout_s={}", kTimeout.count());
+  }
+  return file.get();
 }
 
 // An inode number is not reused while a process has the file open.
@@ -188,7 +207,8 @@ Result<NodeDevice> NodeDevice::open(const ShardedNodeConfig& config, DeviceRole 
   const std::string path = config.device.path.string();
   const auto loop = UringEventLoop::create();
   RETURN_IF_ERROR(loop);
-  Result<DeviceFile> file = open_device_file(config.device);
+  Result<DeviceFile> file = role == DeviceRole::kCache ? open_unless_hung(config.device)
+                                                       : open_device_file(config.device);
   const DeviceLabelRequest request{role, config.name, config.shard_count};
   Result<DeviceLayout> layout = read_layout(**loop, file, request);
   if (!layout.is_ok()) {

@@ -98,6 +98,9 @@ Future<CopyReports> fence_hosts(LeaseScope& scope, const proto::VolumeRecord& re
   CopyReports reports =
       co_await scope.copies.inspect_copies(hosts, std::move(is_sufficient), kFenceGracePeriod);
   scope.log_reader.record_silent_hosts(hosts, reports);
+  for (const auto& [host, report] : reports) {
+    scope.metadata.get_usage().add_recovered_report(report.body.usage());
+  }
   co_return reports;
 }
 

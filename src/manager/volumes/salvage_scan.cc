@@ -188,6 +188,11 @@ class SalvageScan {
     const stripe::GroupDirectory& groups = context_.volume_roots->get_groups();
     const std::string pending_step = operation_.pending_step;
     proto::Salvage& salvage = *name_.mutable_salvage();
+    // The share reflects a commit only after the drives' next report.
+    if (unreported_bytes_ >= groups.get_space().host_share_bytes / 2) {
+      co_await context_.loop.sleep_for(kSpacePollInterval);
+      unreported_bytes_ = 0;
+    }
     while (true) {
       const std::uint64_t share_bytes = groups.get_space().host_share_bytes;
       // A host that answers destages as its share shrinks. A silent one may still have all of the
@@ -256,6 +261,11 @@ class SalvageScan {
     }
     unreadable = merge_ranges(std::move(unreadable));
     sort_extents(extents);
+    for (const std::vector<Extent>* list : {&extents, &*log_extents}) {
+      for (const Extent& extent : *list) {
+        unreported_bytes_ += extent.data.bytes.get_size();
+      }
+    }
     const Sequence sequence = writer_->get_commit_state().destaged_sequence;
     Status status = co_await writer_->stage_extents(sequence, std::move(extents));
     CO_RETURN_IF_ERROR(status);
@@ -300,6 +310,8 @@ class SalvageScan {
   std::unique_ptr<stripe::RootRegister> root_register_;
   std::unique_ptr<stripe::PacedStripeStore> store_;
   std::unique_ptr<stripe::StripeVolume> writer_;
+  std::uint64_t unreported_bytes_ =
+      0;  // Copied since the last wait for a report of the free space.
 };
 
 Future<Status> run_scan(Operation& operation, NamedVolume& target,

@@ -114,3 +114,17 @@ def test_stop_abandons_the_operations_of_a_hung_device(
     executable = Path(f"/proc/{cluster.get_pids()['host0']}/exe")
     cluster.signal_nodes(["host0"], signal.SIGTERM)
     wait_until(lambda: not executable.exists(), "host0 exits")
+
+
+def test_host_starts_although_opening_its_device_hangs(cluster: LocalCluster) -> None:
+    path = get_device_path(cluster, "host0")
+    cluster.kill_nodes(["host0"])
+    with path.open("rb") as device:
+        # A lease blocks an open for writing for 45 s. SIGURG, which announces that, is ignored.
+        fcntl.fcntl(device, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(device, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+
+        cluster.start_node("host0")
+
+        wait_until_reported_failed(cluster, "host0", path)
+    cluster.wait_until_healthy()

@@ -294,6 +294,7 @@ TEST_F(LostMetadataSalvageTest, CopyHasTheCodedStripesOfADestroyedRoot) {
   constexpr std::uint64_t kStripeCount = 8;
   constexpr std::uint64_t kStripeBlockCount = 200;
   options.storage_count = 6;
+  options.cache_size_bytes = 512 * kMiB;  // Each write then becomes one stripe.
   start_cluster({0, 64});
   for (std::uint64_t index = 1; index <= kStripeCount; ++index) {
     write_blocks("source", {index * 256, kStripeBlockCount}, 2);
