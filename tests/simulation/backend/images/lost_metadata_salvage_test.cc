@@ -2,6 +2,7 @@
 
 #include "backend/root/root_client.h"
 #include "journal_loss_fixture.h"
+#include "manager/placement/table_store.h"
 
 namespace twinblk {
 namespace {
@@ -72,10 +73,27 @@ class LostMetadataSalvageTest : public JournalLossFixture {
     return run_command(&Manager::attach_snapshot, request).get_status();
   }
 
-  void destroy_storage() {
+  std::vector<SimulatedNode*> list_root_nodes(const proto::VolumeRecord& record) {
+    SimulatedMetadataStore metadata_store(cluster->get_metadata_server(),
+                                          cluster->get_operator_loop());
+    stripe::TableStore table_store(metadata_store);
+    require_success(simulator.run_until_ready(table_store.read_current_table()));
+    const stripe::GroupTable& table = table_store.get_table();
+    std::vector<SimulatedNode*> nodes;
+    for (const proto::GroupMember& member :
+         table.find_group(stripe::GroupId{record.root_group_id()})->members()) {
+      nodes.push_back(
+          &cluster->get_node(table.find_drive(stripe::DriveId{member.drive_id()})->node_name()));
+    }
+    return nodes;
+  }
+
+  void destroy_storage() { destroy_nodes(cluster->list_nodes(NodeType::kStorage)); }
+
+  void destroy_nodes(const std::vector<SimulatedNode*>& nodes) {
     admin::v1::AbandonStorageRequest request;
     request.set_accept_data_loss(true);
-    for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+    for (SimulatedNode* node : nodes) {
       cluster->wipe_node(*node);
       cluster->start_node(*node);
       request.add_node_names(node->name);
@@ -195,20 +213,47 @@ TEST_F(LostMetadataSalvageTest, CopyIncludesTheBlocksBeyondTheSizeInTheBackup) {
   EXPECT_EQ(read_blocks("copy", kLastRange), 2);
 }
 
-TEST_F(LostMetadataSalvageTest, CopyWaitsForSpaceInAFullCluster) {
-  constexpr std::uint64_t kStepBlockCount = 256;
-  constexpr std::uint64_t kBlockCount = 40 * kMiB / kBlockSize;
-  start_cluster({0, 64}, kBlockCount * kBlockSize);
-  for (std::uint64_t block = 0; block < kBlockCount; block += kStepBlockCount) {
-    write_blocks("source", {block, kStepBlockCount}, 2);
+class FullClusterSalvageTest : public LostMetadataSalvageTest {
+ protected:
+  // The source's copy does not fit.
+  void SetUp() override {
+    constexpr std::uint64_t kStepBlockCount = 256;
+    constexpr std::uint64_t kBlockCount = 40 * kMiB / kBlockSize;
+    start_cluster({0, 64}, kBlockCount * kBlockSize);
+    for (std::uint64_t block = 0; block < kBlockCount; block += kStepBlockCount) {
+      write_blocks("source", {block, kStepBlockCount}, 2);
+    }
+    write_checkpoint();
+    write_blocks("source", {11, 1}, 3);
+    apply_command(&Manager::destage_volume, "source");
+    ASSERT_NO_FATAL_FAILURE(corrupt_last_commit_record());
+    restart_owner();
+    simulator.run_for(20s);
   }
-  write_checkpoint();
-  write_blocks("source", {11, 1}, 3);
-  apply_command(&Manager::destage_volume, "source");
-  ASSERT_NO_FATAL_FAILURE(corrupt_last_commit_record());
-  restart_owner();
-  simulator.run_for(20s);
+};
+
+TEST_F(FullClusterSalvageTest, CopyWaitsForSpace) {
   EXPECT_THAT(get_status(salvage_volume()).get_message(), HasSubstr("the storage nodes are full"));
+}
+
+TEST_F(FullClusterSalvageTest, CopyLeavesTheSpaceOfASilentHostsDirtyData) {
+  auto request = make_request<admin::v1::CreateVolumeRequest>("tenant");
+  request.set_size_bytes(kMiB);
+  request.set_paid_iops(1000);
+  ASSERT_OK(get_status(run_command(&Manager::create_volume, request)));
+  attach_volume("tenant", "host1");
+  write_blocks("tenant", {0, 16}, 2);
+  const std::uint64_t initial_bytes = get_allocated_bytes();
+  const std::vector<SimulatedNode*> hosts = lose_both_copies("tenant");
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_THAT(get_status(salvage_volume()).get_message(), HasSubstr("dirty data of host1"));
+  }
+  const std::uint64_t copied_bytes = get_allocated_bytes() - initial_bytes;
+  for (SimulatedNode* host : hosts) {
+    cluster->start_node(*host);
+  }
+  EXPECT_THAT(get_status(salvage_volume()).get_message(), HasSubstr("the storage nodes are full"));
+  EXPECT_LT(copied_bytes, (get_allocated_bytes() - initial_bytes) * 3 / 4);
 }
 
 TEST_F(LostMetadataSalvageTest, CopyHasTheEncryptedLogOfADestroyedRoot) {
@@ -229,6 +274,71 @@ TEST_F(LostMetadataSalvageTest, CopyHasTheEncryptedLogOfADestroyedRoot) {
   attach_volume("copy", "host1");
   EXPECT_EQ(read_blocks("copy", {10, 2}), 2);
   EXPECT_EQ(read_blocks("copy", {12, 1}), 3);
+}
+
+TEST_F(LostMetadataSalvageTest, CopyHasTheBlocksOfALostCheckpoint) {
+  start_cluster({0, 64});
+  write_checkpoint();
+  corrupt_pages(read_source_root().checkpoint().last_page_checksum());
+  restart_owner();
+  simulator.run_for(20s);
+  const Result<admin::v1::Volume> copy = salvage_volume();
+  ASSERT_OK(copy.get_status());
+  EXPECT_EQ(copy->unreadable_bytes(), 16 * kMiB - 64 * kBlockSize);
+  attach_volume("copy", "host1");
+  EXPECT_EQ(read_blocks("copy", {0, 64}), 1);
+}
+
+// Each stripe of the code 3+3 loses three units, which include its last page for some.
+TEST_F(LostMetadataSalvageTest, CopyHasTheCodedStripesOfADestroyedRoot) {
+  constexpr std::uint64_t kStripeCount = 8;
+  constexpr std::uint64_t kStripeBlockCount = 200;
+  options.storage_count = 6;
+  options.cache_size_bytes = 512 * kMiB;  // Each write then becomes one stripe.
+  start_cluster({0, 64});
+  for (std::uint64_t index = 1; index <= kStripeCount; ++index) {
+    write_blocks("source", {index * 256, kStripeBlockCount}, 2);
+    apply_command(&Manager::destage_volume, "source");
+  }
+  write_blocks("source", {3000, 1}, 3);
+  simulator.run_for(2s);
+  destroy_nodes(list_root_nodes(read_source()));
+  restart_owner();
+  const Result<admin::v1::Volume> copy = salvage_volume();
+  ASSERT_OK(copy.get_status());
+  EXPECT_TRUE(copy->has_outdated_blocks());
+  ASSERT_GT(copy->unreadable_ranges_size(), 0);
+  attach_volume("copy", "host1");
+  for (std::uint64_t index = 1; index <= kStripeCount; ++index) {
+    EXPECT_EQ(read_blocks("copy", {index * 256, kStripeBlockCount}), 2);
+  }
+  EXPECT_EQ(read_blocks("copy", {3000, 1}), 3);
+}
+
+TEST_F(LostMetadataSalvageTest, CloneOfADestroyedRootIsSalvagedAndFlattened) {
+  options.storage_count = 9;
+  start_cluster({0, 64}, kMiB);
+  create_image("base");
+  const std::vector<SimulatedNode*> lost_nodes = list_root_nodes(read_source());
+  const auto shares_lost_node = [&] {
+    return std::ranges::any_of(list_root_nodes(read_source()), [&](const SimulatedNode* node) {
+      return std::ranges::count(lost_nodes, node) > 0;
+    });
+  };
+  while (shares_lost_node()) {
+    delete_volume("source");
+    attach_new_clone("source", "base", "host0");
+  }
+  destroy_nodes(lost_nodes);
+  restart_owner();
+  simulator.run_for(10s);
+  write_blocks("source", {10, 4}, 2);
+  const Result<admin::v1::Volume> copy = salvage_volume();
+  ASSERT_OK(copy.get_status());
+  EXPECT_EQ(copy->unreadable_bytes(), kMiB - 4 * kBlockSize);
+  apply_command(&Manager::flatten_volume, "copy");
+  attach_volume("copy", "host1");
+  EXPECT_EQ(read_blocks("copy", {10, 4}), 2);
 }
 
 TEST_F(LostMetadataSalvageTest, RootLeaseOfARefusedVolumeBlocksNoDrain) {
