@@ -1,5 +1,6 @@
 """Devices, file systems and mounts of this machine."""
 
+import errno
 import json
 import os
 import stat
@@ -44,9 +45,14 @@ def find_mounted_device(path: Path) -> Path | None:
     mount = find_mount(path)
     if mount is None:
         return None
-    number, attributes = mount["maj:min"], path.stat()
-    if stat.S_ISBLK(attributes.st_mode):
-        number = f"{os.major(attributes.st_rdev)}:{os.minor(attributes.st_rdev)}"
+    number = mount["maj:min"]
+    try:
+        attributes = path.stat()
+        if stat.S_ISBLK(attributes.st_mode):
+            number = f"{os.major(attributes.st_rdev)}:{os.minor(attributes.st_rdev)}"
+    except OSError as error:
+        if error.errno != errno.EIO:  # That of an XFS that has shut down.
+            raise
     return Path("/dev", Path("/sys/dev/block", number.strip()).resolve().name)
 
 

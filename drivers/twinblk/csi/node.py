@@ -54,6 +54,10 @@ class Node:
     def _release_device(self, device: Path, staging_path: Path) -> None:
         mounts.unmount_path(staging_path)
         if read_only_device := mounts.find_loop_device(device):
+            # The publication would reach the next volume that gets this device.
+            if mounts.has_bind_mount(read_only_device):
+                raise ApiError(StatusCode.FAILED_PRECONDITION,
+                               f"{read_only_device} is in use by a read-only publication")
             mounts.run_program("losetup", "--detach", read_only_device)
 
     def _map_export(self, name: str, nbd_uri: str, staging_path: Path) -> Path:

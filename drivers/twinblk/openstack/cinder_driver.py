@@ -16,7 +16,7 @@ from cinder.volume import configuration, driver, volume_types, volume_utils
 from oslo_config import cfg
 
 from twinblk import protocol
-from twinblk.client import ApiError, Client, ignore_not_found
+from twinblk.client import ApiError, Client, Command, ignore_not_found
 from twinblk.openstack import HOST_KEY, PROTOCOL
 from twinblk.openstack.attachments import connect_host, disconnect_host, has_export
 from twinblk.volumes import (
@@ -102,6 +102,11 @@ def read_rates(volume_type_id: str, size_gib: int) -> dict[str, int]:
     qos = volume_types.get_volume_type_qos_specs(volume_type_id)["qos_specs"]
     is_for_backend = qos and qos["consumer"] != "front-end"
     return parse_rates(qos["specs"] if is_for_backend else {}, size_gib * GIB)
+
+
+def restore_rates(client: Client, volume: Any) -> None:
+    client.call_method("UpdateVolume", name=volume.name,
+                       **read_rates(volume.volume_type_id, volume.size))
 
 
 def make_creation_fields(volume: Any) -> dict[str, Any]:
@@ -278,8 +283,14 @@ class TwinblkDriver(driver.BaseVD):  # type: ignore[misc]
     @contextlib.contextmanager
     def _attach_for_copy(self, client: Client, volume: Any,
                          host: str) -> Iterator[protocol.Message]:
-        """Waits while other copies use the part of the host's max_paid_iops that it needs."""
-        export = None
+        """Waits while other copies use the part of the host's max_paid_iops that it needs.
+
+        If instances use it, the copy gets only the host's spare capacity.
+        """
+        def choose_forced_attach(current: protocol.Message) -> Command:
+            return "AttachVolume", {"host": host, "force": not current.attached_host}
+
+        export, is_rate_lowered = None, False
         record_pending_connection(volume, host)
         try:
             with self._copy_count_changed:
@@ -287,14 +298,21 @@ class TwinblkDriver(driver.BaseVD):  # type: ignore[misc]
                     try:
                         export = client.call_method("AttachVolume", name=volume.name, host=host)
                     except ApiError as error:
-                        if FULL_HOST_MESSAGE not in str(error) or not self._attached_copy_count:
+                        if FULL_HOST_MESSAGE not in str(error):
                             raise
-                        self._copy_count_changed.wait()
+                        if self._attached_copy_count:
+                            self._copy_count_changed.wait()
+                            continue
+                        is_rate_lowered = True
+                        client.call_method("UpdateVolume", name=volume.name, paid_iops=1)
+                        export = client.change_volume(volume.name, choose_forced_attach)
                 self._attached_copy_count += 1
             yield export
         finally:
             try:
                 end_pending_connection(client, volume)
+                if is_rate_lowered:
+                    restore_rates(client, volume)
             finally:
                 if export is not None:
                     with self._copy_count_changed:
@@ -372,4 +390,5 @@ class TwinblkDriver(driver.BaseVD):  # type: ignore[misc]
 
     def clear_download(self, context: Any, volume: Any) -> None:
         """Cinder calls it at its start, for an image copy that it has interrupted."""
-        self.remove_export(context, volume)
+        with self._lock_connections(volume) as client, ignore_not_found():
+            restore_rates(client, volume)

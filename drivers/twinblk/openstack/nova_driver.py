@@ -1,17 +1,25 @@
 """Nova's libvirt driver with vhost-user disks. It needs no access to the cluster's API."""
 
+import os
+import time
 from typing import Any
 
 import nova.conf
 from lxml import etree
 from nova import exception
 from nova.virt import block_device
+from nova.virt.driver import block_device_info_get_mapping
 from nova.virt.libvirt import config, driver
 from nova.virt.libvirt.volume import volume
 from oslo_config import cfg
+from oslo_log import log
 
 from twinblk.openstack import HOST_KEY, PROTOCOL
 
+# It covers a planned restart of the twinblk host.
+SOCKET_TIMEOUT_SECONDS = 5
+SOCKET_POLL_INTERVAL_SECONDS = 0.1
+LOG = log.getLogger(__name__)
 CONF = nova.conf.CONF
 CONF.register_opt(
     cfg.StrOpt("host", help="The twinblk host on this machine. The default is Nova's host."),
@@ -24,6 +32,21 @@ def make_disk_alias(connection_info: dict[str, Any]) -> str:
 
 def is_twinblk_volume(connection_info: dict[str, Any]) -> bool:
     return connection_info.get("driver_volume_type") == PROTOCOL
+
+
+def wait_for_socket(connection_info: dict[str, Any]) -> bool:
+    """Returns False if the socket is known to be absent for SOCKET_TIMEOUT_SECONDS."""
+    deadline = time.monotonic() + SOCKET_TIMEOUT_SECONDS
+    while time.monotonic() < deadline:
+        try:
+            os.stat(connection_info["data"]["vhost_user_socket"])
+        except FileNotFoundError:
+            time.sleep(SOCKET_POLL_INTERVAL_SECONDS)
+            continue
+        except PermissionError:
+            pass
+        return True
+    return False
 
 
 class VhostUserDisk(config.LibvirtConfigGuestDisk):  # type: ignore[misc]
@@ -89,6 +112,33 @@ class TwinblkDriver(driver.LibvirtDriver):  # type: ignore[misc]
         if is_twinblk_volume(connection_info):
             return VolumeDriver(self._host, is_block_dev=False)
         return super()._get_volume_driver(connection_info)
+
+    def _get_guest_storage_config(self, context: Any, instance: Any, image_meta: Any,
+                                  disk_info: Any, rescue: Any, block_device_info: Any,
+                                  *arguments: Any) -> Any:
+        for mapping in block_device_info_get_mapping(block_device_info):
+            connection = mapping["connection_info"]
+            if (is_twinblk_volume(connection) and mapping["attachment_id"]
+                    and not wait_for_socket(connection)):
+                self._renew_connection(context, instance, mapping)
+        return super()._get_guest_storage_config(
+            context, instance, image_meta, disk_info, rescue, block_device_info, *arguments)
+
+    def _renew_connection(self, context: Any, instance: Any, mapping: Any) -> None:
+        """Replaces an export that has ended, as after the rollback of a completed migration.
+
+        Cinder takes the volume from no other host for this call. The base class saves `mapping`.
+        """
+        try:
+            attachment = self._volume_api.attachment_update(
+                context, mapping["attachment_id"], self.get_volume_connector(instance),
+                mapping["mount_device"])
+            mapping["connection_info"]["data"].update(attachment["connection_info"]["data"])
+            self._volume_api.attachment_complete(context, mapping["attachment_id"])
+        except Exception:
+            # The twinblk host may only be down, and QEMU then waits for the stored socket.
+            LOG.exception("cannot renew attachment_id=%s", mapping["attachment_id"],
+                          instance=instance)
 
     def extend_volume(self, context: Any, connection_info: dict[str, Any], instance: Any,
                       requested_size: int) -> None:

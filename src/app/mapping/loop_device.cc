@@ -3,8 +3,11 @@
 #include <fcntl.h>
 #include <linux/loop.h>
 #include <sys/ioctl.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
 
 #include <fstream>
+#include <sstream>
 #include <thread>
 
 #include "app/local_cluster/files.h"
@@ -18,6 +21,26 @@ constexpr Duration kCloseTimeout = std::chrono::seconds(2);
 Status make_busy_error(const std::string& device_path) {
   return make_error(ErrorCode::kFailedPrecondition,
                     "{} is in use; unmount or close it, and repeat the command", device_path);
+}
+
+// Such a mount does not hold the device open, and would reach its next backing file.
+bool has_bind_mount(const std::filesystem::path& device_path) {
+  struct stat node{};
+  ::stat(device_path.c_str(), &node);
+  const std::string node_file_system = fmt::format("{}:{}", major(node.st_dev), minor(node.st_dev));
+  std::ifstream mounts("/proc/self/mountinfo");
+  for (std::string line; std::getline(mounts, line);) {
+    std::string id;
+    std::string file_system;
+    std::string root;
+    std::string target;
+    std::istringstream(line) >> id >> id >> file_system >> root >> target;
+    if (file_system == node_file_system && target != device_path &&
+        std::filesystem::path(root).filename() == device_path.filename()) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -69,6 +92,9 @@ Status remove_loop_device(const std::filesystem::path& backing_path) {
   const std::optional<std::string> device_path = find_loop_device(backing_path);
   if (!device_path) {
     return {};
+  }
+  if (has_bind_mount(*device_path)) {
+    return make_busy_error(*device_path);
   }
   if (const FileDescriptor device(::open(device_path->c_str(), O_RDONLY | O_EXCL | O_CLOEXEC));
       !device.is_valid() || ::ioctl(device.get(), LOOP_CLR_FD) != 0) {

@@ -16,7 +16,8 @@ Result<std::string> create_loop_device(const std::filesystem::path& backing_path
 // Adopts the size that the kernel last saw for the backing file.
 Status resize_loop_device(const std::string& device_path);
 
-// Succeeds if there is no device. Fails without a change if it is mounted or open.
+// Succeeds if there is no device. Fails without a change if it is mounted or open, or if its node
+// is mounted.
 Status remove_loop_device(const std::filesystem::path& backing_path);
 
 }  // namespace twinblk

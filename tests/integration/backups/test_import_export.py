@@ -10,7 +10,8 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import GIB, MIB, LocalCluster, Volume, run_program
+from local_cluster import BINARY, GIB, MIB, LocalCluster, Volume, run_program
+from nbd_client import write_bytes
 
 
 @pytest.mark.parametrize("image_format", ["raw", "qcow2"])
@@ -134,3 +135,25 @@ def test_import_that_is_killed_before_it_connects_leaves_no_qemu_nbd(
         signal.pidfd_send_signal(descriptor, signal.SIGKILL)
     os.close(descriptor)
     assert has_exited
+
+
+def test_export_follows_a_rename_of_its_volume(
+    shared_cluster: LocalCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    volume = shared_cluster.create_volume(MIB, "before").attach()
+    original, output, wrapper = (tmp_path / name for name in ("raw", "disk.qcow2", "qemu-img"))
+    original.write_bytes(random.randbytes(MIB))
+    write_bytes(volume.nbd_uri, original.read_bytes())
+    volume.detach()
+    # The export runs qemu-img after it has taken its snapshot, and before it reads.
+    commands = [["rename", "before", "after"],
+                ["create", "before", "--size", "1MiB", "--iops", "1000"]]
+    wrapper.write_text("#!/bin/sh -e\n" + "".join(
+        shlex.join([str(BINARY), "volume", *command, "--config", str(shared_cluster.config)]) + "\n"
+        for command in commands) + f'exec {shutil.which("qemu-img")} "$@"\n')
+    wrapper.chmod(0o700)
+    with monkeypatch.context() as patch:
+        patch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
+        shared_cluster.run("volume", "export", "before", output)
+    run_program("qemu-img", "compare", original, output)
+    assert shared_cluster.run_json("snapshot", "list", "after") == []

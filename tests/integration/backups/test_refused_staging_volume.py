@@ -34,3 +34,26 @@ def test_import_keeps_a_refused_staging_volume_of_its_name(
         (staging_name,) = cluster.run_json("metadata", "restore", backup_path)["refused_volumes"]
         cluster.run(*command)
         assert {item["name"] for item in cluster.run_json("volume", "list")} == {staging_name, "vm"}
+
+
+def test_import_passes_an_earlier_attempt_whose_hosts_are_down(
+    unstarted_cluster: LocalCluster, scratch_directory: Path
+) -> None:
+    cluster = unstarted_cluster
+    cluster.start("--hosts", 5)
+    image_path = scratch_directory / "disk.raw"
+    image_path.write_bytes(b"x" * (256 * MIB))
+    command = ["volume", "import", "vm", str(image_path), "--iops", "1000"]
+
+    def list_log_hosts() -> list[str]:
+        return [host for volume in cluster.run_json("volume", "list")
+                for host in cluster.run_json("volume", "show", volume["name"])["open_fragment_hosts"]]
+
+    with subprocess.Popen([BINARY, *command, "--config", cluster.config]) as process:
+        try:
+            wait_until(list_log_hosts, "the staging volume has a log")
+        finally:
+            process.kill()
+    cluster.kill_nodes(list_log_hosts())
+    image_path.write_bytes(b"x" * MIB)
+    cluster.run(*command, "--timeout", 40)

@@ -15,6 +15,16 @@ from nova.volume import cinder
 CONF = config.CONF
 
 
+def make_cinder_client(_context: Any, version: str, **_options: Any) -> Any:
+    """There is no Keystone."""
+    from cinderclient import client
+    from keystoneauth1 import session, token_endpoint
+
+    return client.Client(version, session=session.Session(
+        auth=token_endpoint.Token("http://127.0.0.1:8776/v3/abc", "admin:abc"),
+        additional_headers={"X-Roles": "admin"}))
+
+
 class ComputeHost:
     def __init__(self, name: str, instance_id: str) -> None:
         self._name = name
@@ -33,11 +43,14 @@ class ComputeHost:
             **dict.fromkeys(["numa_topology", "vcpu_model", "vm_mode", "os_type", "resources",
                              "migration_context", "launched_at", "default_swap_device"]))
 
-    def get_connector(self) -> Any:
+    def _mock_connector(self) -> Any:
         CONF.set_override("host", self._name, "twinblk")
         # os-brick would probe this machine's iSCSI and NVMe initiators.
-        with mock.patch("os_brick.initiator.connector.get_connector_properties",
-                        return_value={"host": f"compute-{self._name}"}):
+        return mock.patch("os_brick.initiator.connector.get_connector_properties",
+                          return_value={"host": f"compute-{self._name}"})
+
+    def get_connector(self) -> Any:
+        with self._mock_connector():
             return self._driver.get_volume_connector(self._instance)
 
     def _convert_attachment(self, attachment: dict[str, Any]) -> Any:
@@ -49,20 +62,26 @@ class ComputeHost:
 
         mapping = block_device.convert_volume(objects.BlockDeviceMapping(
             source_type="volume", destination_type="volume", device_name="/dev/vda", boot_index=0,
-            volume_id=attachment["volume_id"], no_device=False,
+            volume_id=attachment["volume_id"], attachment_id=attachment["id"], no_device=False,
             connection_info=json.dumps(self._convert_attachment(attachment))))
         mapping.save = mock.Mock()
         return {"root_device_name": "/dev/vda", "block_device_mapping": [mapping], "image": [],
                 "ephemerals": [], "swap": None}
 
-    def boot_guest(self, attachment: dict[str, Any]) -> None:
-        from nova.virt.libvirt import blockinfo, guest
+    def make_guest_xml(self, attachment: dict[str, Any]) -> Any:
+        """As for every start of the instance."""
+        from nova.virt.libvirt import blockinfo
 
         instance, device_info = self._instance, self._make_device_info(attachment)
         disk_info = blockinfo.get_disk_info("qemu", instance, instance.image_meta, device_info)
-        xml = self._driver._get_guest_xml(self._context, instance, [], disk_info,
-                                          instance.image_meta, block_device_info=device_info)
-        guest.Guest.create(xml, self._driver._host).launch()
+        with self._mock_connector(), mock.patch.object(cinder, "cinderclient", make_cinder_client):
+            return self._driver._get_guest_xml(self._context, instance, [], disk_info,
+                                               instance.image_meta, block_device_info=device_info)
+
+    def boot_guest(self, attachment: dict[str, Any]) -> None:
+        from nova.virt.libvirt import guest
+
+        guest.Guest.create(self.make_guest_xml(attachment), self._driver._host).launch()
 
     def get_guest_xml(self) -> Any:
         return self._driver._host.get_guest(self._instance).get_xml_desc()

@@ -137,12 +137,17 @@ def test_retry_of_a_failed_clone_confirms_no_incomplete_volume(plugins: Plugins)
         clone_volumes(mock.Mock(call_method=call_method), {"source": {"name": "clone"}}, "token")
 
 
-def test_publication_after_a_fence_never_gets_the_old_mount(plugins: Plugins) -> None:
+@pytest.mark.parametrize("capability", [EXT4, XFS], ids=["ext4", "xfs"])
+def test_publication_after_a_fence_never_gets_the_old_mount(
+    plugins: Plugins, capability: Any
+) -> None:
     controller, node = plugins
-    volume = CsiVolume(controller, EXT4)
+    volume = CsiVolume(controller, capability, 320 * MIB)
     old_target = volume.publish_on_node(node)
     write_durably(old_target / "file", DATA)
     volume.detach_from_node(node)
+    with pytest.raises(OSError):  # XFS shuts down.
+        write_durably(old_target / "lost", DATA)
     volume.attach_to_node(node)
     target = node.directory / f"target-{volume.id}-second"
     fields = {**volume.get_stage_fields(node), "target_path": str(target)}
@@ -188,4 +193,29 @@ def test_read_only_publication_sees_the_writes_since_an_earlier_one(plugins: Plu
         unpublish_target(target)
         with volume.publish_on_node(node, is_read_only=True).open("rb") as file:
             assert file.read(len(DATA)) == DATA
+    volume.remove_from_node(node)
+
+
+@pytest.mark.parametrize("is_read_only", [False, True])
+def test_device_of_a_block_publication_is_not_freed_for_another_volume(
+    plugins: Plugins, is_read_only: bool
+) -> None:
+    from twinblk.csi import mounts
+
+    controller, node = plugins
+    volume = CsiVolume(controller, BLOCK)
+    old_target = volume.publish_on_node(node, is_read_only)
+    device = mounts.find_mounted_device(old_target)
+    assert device
+    backing_path = mounts.read_backing_path(device)
+    volume.detach_from_node(node)
+    volume.attach_to_node(node)
+    fields = {**volume.get_stage_fields(node), "readonly": is_read_only,
+              "target_path": str(node.directory / f"target-{volume.id}-second")}
+
+    assert node.get_error_code("NodePublishVolume", **fields) != "OK"
+    assert mounts.read_backing_path(device) == backing_path
+
+    node.call_method("NodeUnpublishVolume", volume_id=volume.id, target_path=str(old_target))
+    node.call_method("NodePublishVolume", **fields)
     volume.remove_from_node(node)

@@ -16,7 +16,6 @@ import pytest
 
 from cinder_service import CinderService, make_connector
 from driver_installation import install_drivers
-from known_bugs import expect_known_bug
 from local_cluster import GIB, MIB, run_program, wait_until
 from nbd_client import connect_nbd, verify_bytes, write_bytes
 from nova_compute import NovaCompute
@@ -188,23 +187,36 @@ def test_image_copies_that_exceed_the_hosts_paid_rate_take_turns(cinder: CinderS
         verify_volume(cinder, volume_id, DATA)
 
 
-def test_source_connection_works_after_the_rollback_of_a_completed_migration(
-    cinder: CinderService
-) -> None:
+def test_image_is_copied_through_a_host_whose_paid_rate_is_taken(cinder: CinderService) -> None:
+    tenant = cinder.cluster.create_volume(MIB, paid_iops=60_000).attach("host0")
+    try:
+        image_id, directory = str(uuid.uuid4()), cinder.directory / "images"
+        (directory / "raw").write_bytes(32 * DATA)
+        run_program("qemu-img", "convert", "-O", "qcow2", directory / "raw", directory / image_id)
+        volume_id = cinder.create_object("volume", size=1, imageRef=image_id)
+    finally:
+        tenant.detach()
+    assert cinder.get_report(volume_id)["paid_iops"] == 500
+    verify_volume(cinder, volume_id, 32 * DATA)
+
+
+def test_instance_starts_after_the_rollback_of_a_completed_migration(cinder: CinderService) -> None:
     volume_id = cinder.create_object("volume", size=1)
     source = cinder.create_attachment(volume_id, make_connector("host0"))
     destination = cinder.create_attachment(volume_id, make_connector("host1"))
-    write_bytes(destination["connection_info"]["nbd_uri"], DATA)
+    write_bytes(destination["connection_info"]["nbd_uri"], b"migrated\n")
     wait_until(lambda: cinder.get_report(volume_id)["migration_phase"] == "completed",
                "the migration completes")
     cinder.delete_attachment(destination)
-    report = cinder.get_report(volume_id)
-    # The guide's remedy: a new attachment has the destination's writes.
+    with NovaCompute(cinder.root / "r") as nova:
+        nova.start_processes()
+        domain = nova.call_driver("host0", "make_guest_xml", source)
+        report = cinder.get_report(volume_id)
+        assert report["attached_host"] == "host0" and report["vhost_user_socket"] in domain
+    cinder.wait_for_status("volume", volume_id, "in-use")
+    verify_bytes(report["nbd_uri"], b"migrated\n")
     cinder.delete_attachment(source)
-    with attach_volume(cinder, volume_id) as uri:
-        verify_bytes(uri, DATA)
-    with expect_known_bug("nova_rollback_detaches_remaining_attachment"):
-        assert report["attached_host"] == "host0"
+    assert cinder.get_report(volume_id)["state"] == "detached"
 
 
 def test_guest_from_nova_xml_grows_migrates_and_is_evacuated(cinder: CinderService) -> None:

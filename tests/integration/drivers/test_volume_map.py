@@ -1,15 +1,20 @@
 """`twinblk volume map` and `unmap`. test_csi.py covers growth, host restarts and fencing."""
 
+import mmap
 import os
 import signal
 import subprocess
+import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
 from driver_installation import find_server_pid
-from local_cluster import MIB, LocalCluster, Volume, run_program
+from known_bugs import expect_known_bug
+from local_cluster import MIB, LocalCluster, Volume, run_program, wait_until
 from namespaces import enter_namespace
 from nbd_client import verify_bytes
 from volume_state import pause_and_wait
@@ -117,3 +122,39 @@ def test_ended_mapping_fails_during_a_migration_between_other_hosts(
             assert reader.wait(timeout=60) == 1
         finally:
             volume.detach()
+
+
+def test_stalled_mapping_answers_stat(cluster: LocalCluster, tmp_path: Path) -> None:
+    mapping = Mapping(cluster.create_volume(16 * MIB).attach("host0"), tmp_path)
+    with enter_namespace("mnt"), ExitStack() as stack:
+        device = Path(mapping.run_command("map"))
+        stack.callback(mapping.run_command, "unmap")
+        threads = Path(f"/proc/{find_server_pid(mapping.directory)}/task")
+        descriptor = os.open(device, os.O_RDONLY | os.O_DIRECT)
+        stack.callback(os.close, descriptor)
+        executor = stack.enter_context(ThreadPoolExecutor(33))
+        pause_and_wait(cluster, ["host0"])
+        stack.callback(cluster.signal_nodes, ["host0"], signal.SIGCONT)
+        for index in range(32):
+            executor.submit(os.preadv, descriptor, [mmap.mmap(-1, 4096)], index * 65536)
+        wait_until(lambda: len(list(threads.iterdir())) > 10, "ten requests wait")
+        time.sleep(0.5)  # The last thread takes its request.
+        assert executor.submit((mapping.directory / "disk").stat).result(10).st_size == 16 * MIB
+
+
+def test_ended_mapping_fails_while_no_manager_answers(
+    cluster: LocalCluster, tmp_path: Path
+) -> None:
+    mapping = Mapping(cluster.create_volume(MIB).attach("host0"), tmp_path)
+    with enter_namespace("mnt"), ExitStack() as stack:
+        device = mapping.run_command("map")
+        stack.callback(mapping.run_command, "unmap")
+        mapping.volume.detach()
+        cluster.kill_nodes(["manager0"])
+        with subprocess.Popen(["dd", f"if={device}", "iflag=direct", "count=1"]) as reader:
+            time.sleep(2)
+            has_failed = reader.poll() is not None
+            cluster.start_node("manager0")
+            assert reader.wait(timeout=60) == 1
+    with expect_known_bug("ended_mapping_waits_for_a_manager"):
+        assert has_failed

@@ -116,6 +116,7 @@ def test_source_keeps_its_capacity_while_a_volume_can_return(cluster: LocalClust
     cluster.run("volume", "migrate", moved.name, "--commit")
     result = cluster.run("volume", "attach", other.name, "--host", "host0", expected_exit_code=1)
     assert "max_paid_iops=60000" in result.stderr
+    assert f"volume attach {moved.name} --host host1 --force" in result.stderr
     write_bytes(nbd_uri, b"x")
     wait_until(lambda: moved.get_report()["migration_phase"] == "completed", "it cannot return")
     other.attach("host0")
