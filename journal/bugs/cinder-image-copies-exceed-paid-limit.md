@@ -10,8 +10,11 @@ Each copy attaches its volume to one host at the full paid rate, and none waited
 ## Fix
 
 A copy that is refused for that reason waits for another copy to end. Forcing the attach would take the rate from that
-host's tenants. If instances alone fill the host, the creation still fails, with the limit in its error.
+host's tenants. If instances alone fill the host, which at first still failed, the volume has one paid I/O a second
+during the copy and is attached with force, so it gets only spare capacity. The driver restores the rate afterwards, also
+after its own restart.
 
 ## Test
 
-`test_image_copies_that_exceed_the_hosts_paid_rate_take_turns`. It fails with the earlier driver.
+`test_image_copies_that_exceed_the_hosts_paid_rate_take_turns`. It fails with the earlier driver, and so does
+`test_image_is_copied_through_a_host_whose_paid_rate_is_taken`.

@@ -16,3 +16,7 @@ not prevent writes.
 `test_block_volume_grows_and_is_never_formatted` used both at once, and now uses them in turn.
 
 **Cost.** Pods that mixed both must use one value.
+
+**A second attempt** to allow both, as 4020294 did, was rejected on paper. Only one device has one page cache. Sharing it leaves
+`readOnly` to the container's device cgroup, since a runtime creates the node anew and so drops every mount option. Invalidating the
+second cache after each write misses mapped pages and reads in flight.

@@ -19,3 +19,13 @@ wait while no manager answers the server, since a restarting host looks the same
 ## Cost
 
 `volume map --nbd-uri` asks a manager for up to 1 s.
+
+## Later
+
+`test_ended_mapping_fails_while_no_manager_answers` is the expected failure of the remaining wait. An independent tester (a model;
+part: clients) found two more mistakes in the same decision. Both tests failed before.
+
+| Script | Cause and fix | Test |
+|---|---|---|
+| `ended_mapping_hangs_during_later_migration` | The host took part in the migration with a later export. `ShowVolume` now reports `migration_nbd_uri` | `test_ended_mapping_fails_during_a_later_migration_from_its_host` |
+| `mapping_ends_at_host_restart` | A snapshot's URI, or one without a name, differed from the volume's and so counted as ended. The server asks for the snapshot's exports, and `map` refuses another name. A request still tries the socket after an end, so a wrong verdict does not last | `test_mapped_snapshot_waits_for_its_host_and_fails_after_its_detach` |

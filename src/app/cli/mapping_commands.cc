@@ -1,3 +1,5 @@
+#include <absl/strings/str_replace.h>
+
 #include "app/cli/admin_session.h"
 #include "app/cli/commands.h"
 #include "app/mapping/export_file.h"
@@ -73,13 +75,38 @@ std::string find_export_host(AdminClient& client, const std::string& name,
 
 // `host` is that of the export, or empty.
 bool has_export_ended(const Volume& volume, const std::string& host, const std::string& nbd_uri) {
-  // An open migration has a second export, whose URI the volume does not report.
+  const auto is_other_export = [&](const std::string& reported_uri) {
+    return !reported_uri.empty() && reported_uri != nbd_uri;
+  };
   if (has_open_migration(volume) && host != volume.attached_host()) {
-    return !host.empty() && host != volume.migration_source() &&
-           host != volume.migration_destination();
+    if (host.empty()) {
+      return is_other_export(volume.nbd_uri()) && is_other_export(volume.migration_nbd_uri());
+    }
+    return (host != volume.migration_source() && host != volume.migration_destination()) ||
+           is_other_export(volume.migration_nbd_uri());
   }
-  return volume.attached_host().empty() ||
-         (!volume.nbd_uri().empty() && volume.nbd_uri() != nbd_uri);
+  return volume.attached_host().empty() || is_other_export(volume.nbd_uri());
+}
+
+// Returns NAME of nbd+unix:///NAME?socket=PATH. Of a name's characters, only '@' may be encoded.
+std::string get_export_name(const std::string& nbd_uri) {
+  const std::string path = nbd_uri.substr(0, nbd_uri.find('?'));
+  return absl::StrReplaceAll(path.substr(path.rfind('/') + 1), {{"%40", "@"}});
+}
+
+// False if no manager answers.
+bool query_export_end(AdminClient& client, const MappingOptions& options) {
+  if (const std::string name = get_export_name(options.nbd_uri);
+      name.starts_with(options.name + "@")) {
+    ShowSnapshotRequest request;
+    request.set_name(name);
+    const auto snapshot = client.call<Snapshot>(request, kQueryTimeout);
+    return snapshot.is_ok() ? snapshot->attached_hosts().empty()
+                            : snapshot.get_status().get_code() == ErrorCode::kNotFound;
+  }
+  const Result<Volume> volume = fetch_volume(client, options.name, kQueryTimeout);
+  return volume.is_ok() ? has_export_ended(*volume, options.host, options.nbd_uri)
+                        : volume.get_status().get_code() == ErrorCode::kNotFound;
 }
 
 Result<VolumeMapping> lock_mapping(const Invocation& invocation, const MappingOptions& options) {
@@ -93,6 +120,15 @@ Result<VolumeMapping> lock_mapping(const Invocation& invocation, const MappingOp
 Status map_volume(const Invocation& invocation, const MappingOptions& options) {
   if (!options.host.empty() && !options.nbd_uri.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "--host and --nbd-uri exclude each other");
+  }
+  // The server recognizes the export's end by its URI.
+  if (const std::string name = get_export_name(options.nbd_uri);
+      !options.nbd_uri.empty() && name.substr(0, name.find('@')) != options.name) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the export's name in --nbd-uri is not {} or a snapshot of it; pass the URI as "
+        "it was printed",
+        options.name);
   }
   Result<AdminClient> client = connect_to_cluster(invocation);
   RETURN_IF_ERROR(client);
@@ -135,14 +171,7 @@ Status serve_file(const Invocation& invocation, const MappingOptions& options) {
   ExportClient export_client(options.nbd_uri, [&] {
     // A mapping outlives certificates, so each query loads them again.
     Result<AdminClient> client = connect_to_cluster(invocation);
-    if (!client.is_ok()) {
-      return false;
-    }
-    const Result<Volume> volume = fetch_volume(*client, options.name, kQueryTimeout);
-    if (!volume.is_ok()) {
-      return volume.get_status().get_code() == ErrorCode::kNotFound;
-    }
-    return has_export_ended(*volume, options.host, options.nbd_uri);
+    return client.is_ok() && query_export_end(*client, options);
   });
   return serve_export_file(export_client, options.file_path);
 }

@@ -46,21 +46,28 @@ Status ExportClient::refresh_size() {
 
 int ExportClient::execute_request(std::int64_t end_offset,
                                   const std::function<int(nbd_handle*)>& request) {
-  while (!has_ended_) {
+  while (true) {
     Result<NbdHandle> connection = acquire_connection(end_offset);
     if (!connection.is_ok()) {
+      if (has_ended_) {
+        return EIO;
+      }
       wait_before_reconnecting();
       continue;
     }
     const bool is_successful = request(connection->get()) == 0;
     if (is_successful ||
         (nbd_get_errno() != ESHUTDOWN && nbd_aio_is_ready(connection->get()) != 0)) {
+      // No later export has the socket's path, so an end was misjudged.
+      has_ended_ = has_ended_ && !is_successful;
       const std::scoped_lock lock(connections_mutex_);
       idle_connections_.push_back(*std::move(connection));
       return is_successful ? 0 : EIO;
     }
+    if (has_ended_) {
+      return EIO;
+    }
   }
-  return EIO;
 }
 
 Result<NbdHandle> ExportClient::acquire_connection(std::int64_t end_offset) {

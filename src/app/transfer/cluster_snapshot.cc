@@ -25,9 +25,9 @@ class ClusterSnapshot final : public backup::SnapshotSource {
                   const api::OpenTransferRequest& request)
       : session_(session),
         id_(request.id()),
-        volume_name_(snapshot.volume()),
+        volume_(session, snapshot.volume_id(), snapshot.volume()),
         description_(describe_snapshot(snapshot)),
-        client_(session, request) {}
+        client_(session, request, &volume_) {}
 
   // After a failure here, the transfer expires.
   ~ClusterSnapshot() override {
@@ -40,38 +40,48 @@ class ClusterSnapshot final : public backup::SnapshotSource {
   const Manifest& get_description() const override { return description_; }
 
   Result<std::vector<Manifest>> list_volume_snapshots() override {
-    api::ListSnapshotsRequest request;
-    request.set_volume_name(volume_name_);
     std::vector<Manifest> snapshots;
-    do {
-      const auto page = session_.call_manager<api::ListSnapshotsResponse>(request);
-      RETURN_IF_ERROR(page);
-      std::ranges::transform(page->snapshots(), std::back_inserter(snapshots), describe_snapshot);
-      request.set_page_token(page->next_page_token());
-    } while (!request.page_token().empty());
+    const Status status = volume_.run_request([&](const std::string& volume_name) -> Status {
+      snapshots.clear();
+      api::ListSnapshotsRequest request;
+      request.set_volume_name(volume_name);
+      do {
+        const auto page = session_.call_manager<api::ListSnapshotsResponse>(request);
+        RETURN_IF_ERROR(page);
+        std::ranges::transform(page->snapshots(), std::back_inserter(snapshots), describe_snapshot);
+        request.set_page_token(page->next_page_token());
+      } while (!request.page_token().empty());
+      return {};
+    });
+    RETURN_IF_ERROR(status);
     return snapshots;
   }
 
   Result<std::vector<backup::VolumeExtent>> list_changes(const Manifest* base) override {
     const Manifest& since = base != nullptr ? *base : Manifest::default_instance();
-    api::DiffSnapshotRequest request;
-    request.set_name(description_.name());
-    request.set_since(since.name());
     std::vector<backup::VolumeExtent> changes;
-    do {
-      const auto page = session_.call_manager<api::DiffSnapshotResponse>(request);
-      RETURN_IF_ERROR(page);
-      if (page->snapshot_id() != description_.snapshot_id() ||
-          page->since_id() != since.snapshot_id()) {
-        return make_error(ErrorCode::kConflict,
-                          "a snapshot of volume {} was replaced meanwhile; repeat the command",
-                          volume_name_);
-      }
-      for (const api::SnapshotExtent& extent : page->extents()) {
-        changes.push_back({extent.offset_bytes(), extent.size_bytes(), extent.is_zero()});
-      }
-      request.set_page_token(page->next_page_token());
-    } while (!request.page_token().empty());
+    const Status status = volume_.run_request([&](const std::string& volume_name) -> Status {
+      changes.clear();
+      api::DiffSnapshotRequest request;
+      request.set_name(replace_volume_name(description_.name(), volume_name));
+      request.set_since(replace_volume_name(since.name(), volume_name));
+      do {
+        const auto page = session_.call_manager<api::DiffSnapshotResponse>(request);
+        RETURN_IF_ERROR(page);
+        if (page->snapshot_id() != description_.snapshot_id() ||
+            page->since_id() != since.snapshot_id()) {
+          return make_error(ErrorCode::kConflict,
+                            "a snapshot of volume {} was replaced meanwhile; repeat the command",
+                            volume_name);
+        }
+        for (const api::SnapshotExtent& extent : page->extents()) {
+          changes.push_back({extent.offset_bytes(), extent.size_bytes(), extent.is_zero()});
+        }
+        request.set_page_token(page->next_page_token());
+      } while (!request.page_token().empty());
+      return {};
+    });
+    RETURN_IF_ERROR(status);
     return changes;
   }
 
@@ -82,7 +92,7 @@ class ClusterSnapshot final : public backup::SnapshotSource {
  private:
   TransferSession& session_;
   std::uint64_t id_;
-  std::string volume_name_;
+  TrackedVolume volume_;
   Manifest description_;
   TransferClient client_;
 };
@@ -128,9 +138,14 @@ Status use_temporary_snapshot(TransferSession& session, const std::string& volum
   const std::string name = fmt::format("{}{:08x}", full_prefix, std::random_device()());
   api::CreateSnapshotsRequest creation;
   creation.add_names(name);
-  RETURN_IF_ERROR(session.call_manager<api::CreateSnapshotsResponse>(creation));
+  const auto created = session.call_manager<api::CreateSnapshotsResponse>(creation);
+  RETURN_IF_ERROR(created);
+  TrackedVolume volume(session, created->snapshots(0).volume_id(), volume_name);
   Status status = use_snapshot(name);
-  if (const Status deletion = delete_snapshot(session, name); !deletion.is_ok()) {
+  const Status deletion = volume.run_request([&](const std::string& current_name) {
+    return delete_snapshot(session, replace_volume_name(name, current_name));
+  });
+  if (!deletion.is_ok()) {
     fmt::print(stderr, "twinblk: run `twinblk snapshot delete {}`, which failed: {}\n", name,
                deletion);
   }

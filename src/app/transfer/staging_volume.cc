@@ -11,26 +11,30 @@ namespace {
 
 namespace api = admin::v1;
 
+constexpr Duration kLeftoverTimeout = std::chrono::seconds(30);
+
 std::string compute_name_part(std::string_view text) {
   return backup::RepositoryKey("staging volume")
       .compute_id(text)
       .substr(0, kStagingNameDigitCount / 2);
 }
 
-Status detach_volume(TransferSession& session, const std::string& name) {
+Status detach_volume(TransferSession& session, const std::string& name,
+                     Duration timeout = Duration::max()) {
   api::DetachVolumeRequest request;
   request.set_name(name);
-  return session.call_manager<api::Volume>(request).get_status();
+  return session.call_manager<api::Volume>(request, timeout).get_status();
 }
 
-Status delete_volume(TransferSession& session, const std::string& name) {
-  if (const Status status = detach_volume(session, name);
+Status delete_volume(TransferSession& session, const std::string& name,
+                     Duration timeout = Duration::max()) {
+  if (const Status status = detach_volume(session, name, timeout);
       status.get_code() != ErrorCode::kNotFound) {
     RETURN_IF_ERROR(status);
   }
   api::DeleteVolumeRequest request;
   request.set_name(name);
-  return session.call_manager<api::DeleteVolumeResponse>(request).get_status();
+  return session.call_manager<api::DeleteVolumeResponse>(request, timeout).get_status();
 }
 
 // Returns the name of this attempt, and deletes the others. A refused volume is neither used nor
@@ -56,7 +60,12 @@ Result<std::string> replace_other_attempts(TransferSession& session, const std::
   for (const api::Volume& volume : page->volumes()) {
     if (volume.name().starts_with(prefix) && is_staging_name(volume.name()) &&
         volume.name() != own_name && !refused_names.contains(volume.name())) {
-      RETURN_IF_ERROR(delete_volume(session, volume.name()));
+      // Its hosts may be down, and this attempt does not need them.
+      if (const Status status = delete_volume(session, volume.name(), kLeftoverTimeout);
+          !status.is_ok()) {
+        fmt::print(stderr, "twinblk: warning: the earlier attempt {} remains: {}\n", volume.name(),
+                   status);
+      }
     }
   }
   return own_name;

@@ -111,10 +111,24 @@ class TransferClient::NetworkThread {
   std::jthread thread_;
 };
 
-TransferClient::TransferClient(TransferSession& session, admin::v1::OpenTransferRequest request)
-    : session_(session), request_(std::move(request)) {}
+TransferClient::TransferClient(TransferSession& session, admin::v1::OpenTransferRequest request,
+                               TrackedVolume* snapshot_volume)
+    : session_(session), snapshot_volume_(snapshot_volume), request_(std::move(request)) {}
 
 TransferClient::~TransferClient() = default;
+
+Result<admin::v1::OpenTransferResponse> TransferClient::call_open(
+    admin::v1::OpenTransferRequest request, Duration timeout) {
+  auto response = session_.call_manager<admin::v1::OpenTransferResponse>(request, timeout);
+  if (snapshot_volume_ != nullptr && response.get_status().get_code() == ErrorCode::kNotFound) {
+    std::ignore = snapshot_volume_->run_request([&](const std::string& name) {
+      request.set_name(replace_volume_name(request.name(), name));
+      response = session_.call_manager<admin::v1::OpenTransferResponse>(request, timeout);
+      return response.get_status();
+    });
+  }
+  return response;
+}
 
 Status TransferClient::update_route() {
   while (threads_.size() < kNetworkThreadCount) {
@@ -122,7 +136,7 @@ Status TransferClient::update_route() {
     RETURN_IF_ERROR(thread->start_thread(session_.get_tls()));
     threads_.push_back(std::move(thread));
   }
-  const auto response = session_.call_manager<admin::v1::OpenTransferResponse>(request_);
+  const auto response = call_open(request_, Duration::max());
   RETURN_IF_ERROR(response);
   route_ = std::make_shared<admin::v1::OpenTransferResponse>(*response);
   if (!renewal_thread_.joinable() && !is_staging_name(request_.name())) {
@@ -140,7 +154,7 @@ void TransferClient::renew_periodically(const std::stop_token& stop_token) {
     request.set_host(route_->host());
     lock.unlock();
     // If the transfer expires after all, the next request opens another.
-    std::ignore = session_.call_manager<admin::v1::OpenTransferResponse>(request, kRenewalInterval);
+    std::ignore = call_open(request, kRenewalInterval);
     lock.lock();
   }
 }

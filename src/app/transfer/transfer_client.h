@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "app/daemon/config/config.h"
+#include "app/transfer/tracked_volume.h"
 #include "backup/backup_reading.h"
 #include "manager/api/admin_client.h"
 
@@ -44,7 +45,9 @@ class TransferSession {
 // backup::kMaxPackBytes.
 class TransferClient {
  public:
-  TransferClient(TransferSession& session, admin::v1::OpenTransferRequest request);
+  // `snapshot_volume` is null for a staging volume, which cannot be renamed.
+  TransferClient(TransferSession& session, admin::v1::OpenTransferRequest request,
+                 TrackedVolume* snapshot_volume = nullptr);
   ~TransferClient();
 
   // Stores `cursor` unless it is lower, and returns the stored value. Other calls open on demand.
@@ -59,6 +62,8 @@ class TransferClient {
   class NetworkThread;
   using Route = std::shared_ptr<const admin::v1::OpenTransferResponse>;
 
+  Result<admin::v1::OpenTransferResponse> call_open(admin::v1::OpenTransferRequest request,
+                                                    Duration timeout);
   Status update_route();
   void avoid_host(const std::string& host);
   Result<Route> get_route(const Route& failed_route, bool is_host_suspect);
@@ -69,6 +74,7 @@ class TransferClient {
   Result<Buffer> call_host(Request request, const Buffer& payload);
 
   TransferSession& session_;
+  TrackedVolume* snapshot_volume_;
   std::mutex mutex_;  // Guards the next three. The threads are constant once there is a route.
   admin::v1::OpenTransferRequest request_;
   Route route_;

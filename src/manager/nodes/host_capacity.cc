@@ -4,6 +4,24 @@
 #include "metadata/transfer.h"
 
 namespace twinblk {
+namespace {
+
+// Empty unless a volume that is not listed on `host` uses its capacity.
+std::string describe_moved_volume(const MetadataCache& cache, const std::string& host) {
+  for (const std::uint64_t volume_id : cache.get_host_volume_ids(host)) {
+    const proto::VolumeRecord& volume = *cache.find_volume(volume_id);
+    if (volume.migration().phase() == proto::Migration::MOVED &&
+        volume.migration().source() == host) {
+      return fmt::format(
+          ". Volume {0} counts while its migration can return it; if its guest runs on {1}, end "
+          "that with `twinblk volume attach {0} --host {1} --force`",
+          volume.name(), volume.migration().destination());
+    }
+  }
+  return {};
+}
+
+}  // namespace
 
 std::uint64_t get_max_paid_iops(const proto::NodeRecord& node) {
   return node.shards().empty() ? 0 : node.shards(0).max_paid_iops();
@@ -43,8 +61,9 @@ Result<Transaction> reserve_host_capacity(const MetadataCache& cache, const prot
   }
   return make_error(ErrorCode::kFailedPrecondition,
                     "host {} cannot serve paid_iops={} of volume {}: its other volumes have "
-                    "paid_iops={} of max_paid_iops={}; choose another host or a lower rate",
-                    host.name(), volume.paid_iops(), volume.name(), attached_iops, max_iops);
+                    "paid_iops={} of max_paid_iops={}; choose another host or a lower rate{}",
+                    host.name(), volume.paid_iops(), volume.name(), attached_iops, max_iops,
+                    describe_moved_volume(cache, host.name()));
 }
 
 }  // namespace twinblk

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "manager/status/manager_visibility.h"
+#include "metadata/lease/migration_transitions.h"
 
 namespace twinblk {
 namespace {
@@ -43,6 +44,7 @@ class VolumeAssessor {
                               volume_.lost_ranges(0).first_block() * kBlockSize, volume_.name()));
     }
     check_holder();
+    describe_open_migration();
     return std::move(health_);
   }
 
@@ -85,6 +87,30 @@ class VolumeAssessor {
           health_.holder_report.set_guest_problem(volume_report.guest_problem());
         }
       }
+    }
+  }
+
+  void describe_open_migration() {
+    const proto::Migration& migration = volume_.migration();
+    if (!is_migration_open(migration)) {
+      return;
+    }
+    const bool is_on_source = volume_.attachment().host() == migration.source();
+    const std::string& other_host = is_on_source ? migration.destination() : migration.source();
+    const proto::HostReport* report = find_report(other_host);
+    if (report == nullptr) {
+      return;
+    }
+    for (const proto::VolumeReport& volume_report : report->volumes()) {
+      if (volume_report.volume_id() == volume_.id()) {
+        health_.migration_nbd_socket_path = volume_report.nbd_socket_path();
+      }
+    }
+    // Reads never move a volume, and a forced attach would end that guest's export.
+    if (!health_.problem.empty() && find_report(volume_.attachment().host()) == nullptr) {
+      health_.problem +=
+          fmt::format("; if the guest runs on {}, run `twinblk volume migrate {} --{}`", other_host,
+                      volume_.name(), is_on_source ? "commit" : "abort");
     }
   }
 

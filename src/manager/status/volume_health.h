@@ -11,7 +11,8 @@ namespace twinblk {
 
 struct VolumeHealth {
   RedundancyLevel level = RedundancyLevel::kOk;
-  std::string problem;  // The worst one; empty if level is kOk.
+  std::string migration_nbd_socket_path;  // On the open migration's host that is not attached.
+  std::string problem;                    // The worst one; empty if level is kOk.
   // The lease holder refuses I/O, or any host would have to (I10).
   bool is_refused = false;
   // The manager may be cut off from the volume's hosts, so is_refused covers only the record.

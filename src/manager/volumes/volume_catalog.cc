@@ -345,6 +345,9 @@ admin::v1::Volume describe_volume(const proto::NameRecord& name, const proto::Vo
     volume.set_nbd_uri(make_nbd_uri(record.name(), report.nbd_socket_path()));
     volume.set_vhost_user_socket(report.vhost_user_socket_path());
   }
+  if (!health.migration_nbd_socket_path.empty()) {
+    volume.set_migration_nbd_uri(make_nbd_uri(record.name(), health.migration_nbd_socket_path));
+  }
   return volume;
 }
 

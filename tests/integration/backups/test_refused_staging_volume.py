@@ -1,9 +1,11 @@
 """A restored record may show the volume of a finished import under its staging name."""
 
+import os
 import subprocess
 from pathlib import Path
 
-from local_cluster import BINARY, MIB, LocalCluster, wait_until
+from local_cluster import BINARY, MIB, LocalCluster, Volume, wait_until
+from nbd_client import verify_bytes
 from upgraded_cluster import NodeProcesses
 
 
@@ -42,18 +44,24 @@ def test_import_passes_an_earlier_attempt_whose_hosts_are_down(
     cluster = unstarted_cluster
     cluster.start("--hosts", 5)
     image_path = scratch_directory / "disk.raw"
-    image_path.write_bytes(b"x" * (256 * MIB))
+    with image_path.open("wb") as file:  # The import reads 4 MiB for each of these bytes.
+        for index in range(8192):
+            os.pwrite(file.fileno(), b"x", index * 4 * MIB)
     command = ["volume", "import", "vm", str(image_path), "--iops", "1000"]
 
     def list_log_hosts() -> list[str]:
-        return [host for volume in cluster.run_json("volume", "list")
-                for host in cluster.run_json("volume", "show", volume["name"])["open_fragment_hosts"]]
+        reports = (cluster.run_json("volume", "show", volume["name"])
+                   for volume in cluster.run_json("volume", "list"))
+        return [host for report in reports for host in report["open_fragment_hosts"]]
 
     with subprocess.Popen([BINARY, *command, "--config", cluster.config]) as process:
         try:
             wait_until(list_log_hosts, "the staging volume has a log")
         finally:
             process.kill()
-    cluster.kill_nodes(list_log_hosts())
+    log_hosts = list_log_hosts()
+    cluster.kill_nodes(log_hosts)
+    live_host = min(set(cluster.get_nodes("host")) - set(log_hosts))
     image_path.write_bytes(b"x" * MIB)
-    cluster.run(*command, "--timeout", 40)
+    cluster.run(*command)
+    verify_bytes(Volume(cluster, "vm").attach(live_host).nbd_uri, b"x" * MIB)

@@ -5,6 +5,7 @@ from __future__ import annotations
 import os
 import subprocess
 import uuid
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -102,7 +103,8 @@ class CsiVolume:
         self._contexts[node.host] = dict(self.controller.call_method(
             "ControllerPublishVolume", volume_id=self.id, node_id=node.host,
             volume_capability=self.capability).publish_context)
-        Path(self.get_node_fields(node)["staging_target_path"]).mkdir(parents=True, exist_ok=True)
+        with suppress(FileExistsError):  # exist_ok would examine a failed file system.
+            Path(self.get_node_fields(node)["staging_target_path"]).mkdir(parents=True)
 
     def publish_on_node(self, node: CsiPlugin, is_read_only: bool = False) -> Path:
         self.attach_to_node(node)

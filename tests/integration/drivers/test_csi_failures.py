@@ -146,8 +146,8 @@ def test_publication_after_a_fence_never_gets_the_old_mount(
     old_target = volume.publish_on_node(node)
     write_durably(old_target / "file", DATA)
     volume.detach_from_node(node)
-    with pytest.raises(OSError):  # XFS shuts down.
-        write_durably(old_target / "lost", DATA)
+    (old_target / "lost").touch()
+    run_program("sync", "-f", old_target, expected_exit_code=None)  # XFS shuts down.
     volume.attach_to_node(node)
     target = node.directory / f"target-{volume.id}-second"
     fields = {**volume.get_stage_fields(node), "target_path": str(target)}

@@ -158,3 +158,41 @@ def test_ended_mapping_fails_while_no_manager_answers(
             assert reader.wait(timeout=60) == 1
     with expect_known_bug("ended_mapping_waits_for_a_manager"):
         assert has_failed
+
+
+def test_ended_mapping_fails_during_a_later_migration_from_its_host(mapping: Mapping) -> None:
+    volume = mapping.volume
+    device = mapping.run_command("map", "--host", "host0")
+    volume.detach()
+    volume.attach("host0")
+    volume.cluster.run("volume", "migrate", volume.name, "--to", "host1")
+    volume.cluster.run("volume", "migrate", volume.name, "--commit")
+    with subprocess.Popen(["dd", f"if={device}", "iflag=direct", "count=1"]) as reader:
+        try:
+            assert reader.wait(timeout=20) == 1
+        finally:
+            volume.detach()
+
+
+def test_mapped_snapshot_waits_for_its_host_and_fails_after_its_detach(
+    cluster: LocalCluster, tmp_path: Path
+) -> None:
+    mapping = Mapping(cluster.create_volume(MIB), tmp_path)
+    name = f"{mapping.volume.name}@a"
+    cluster.run("snapshot", "create", name)
+    uri = cluster.run_json("snapshot", "attach", name, "--host", "host0")["nbd_uri"]
+    with enter_namespace("mnt"), ExitStack() as stack:
+        stack.callback(mapping.run_command, "unmap")
+        assert "export's name" in mapping.run_command(
+            "map", "--nbd-uri", "nbd+unix:///" + uri[uri.index("?"):], expected_exit_code=2)
+        device = mapping.run_command("map", "--nbd-uri", uri)
+        read_command = ["dd", f"if={device}", "of=/dev/null", "iflag=direct", "count=1"]
+        cluster.kill_nodes(["host0"])
+        with subprocess.Popen(read_command) as reader:
+            with pytest.raises(subprocess.TimeoutExpired):
+                reader.wait(timeout=2)
+            cluster.start_node("host0")
+        assert reader.returncode == 0
+        cluster.run("snapshot", "detach", name, "--host", "host0")
+        cluster.kill_nodes(["host0"])
+        run_program(*read_command, expected_exit_code=1)

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from holder_process import is_disconnected, kill_host, kill_host_and_holder
+from known_bugs import expect_known_bug
 from local_cluster import MIB, LocalCluster, wait_until
 from migrating_guest import MigratingGuest, MonitoredGuest
 from volume_state import pause_and_wait
@@ -192,6 +193,10 @@ def test_write_that_the_stopped_source_repeats_after_a_reconnect_does_not_undo_a
 
     assert get_phase(guest) == "moved"
     guest.source.execute_qmp("cont")
+    guest.source.run_command("sleep 1")
+    idle_phase = get_phase(guest)
     guest.source.run_command("dd if=/dev/vda of=/dev/null skip=64 count=1 iflag=direct")
     guest.source.run_command(WAIT_FOR_WRITE)
     assert get_phase(guest) == "aborted"
+    with expect_known_bug("resumed_source_waits_for_its_repeated_write"):
+        assert idle_phase != "moved"

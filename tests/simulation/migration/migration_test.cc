@@ -85,6 +85,16 @@ TEST_F(MigrationTest, ReadsOfDestinationSeeWritesOfSourceAndDoNotMoveLease) {
   EXPECT_EQ(volume.migration_destination(), destination->name);
 }
 
+TEST_F(MigrationTest, ProblemNamesTheCommandThatServesAReaderWhoseOtherHostIsDead) {
+  start_prepared();
+  cluster->get_fabric().set_isolated(owner->name, true);
+  Future<Result<int>> read = get_guest(*destination).read_block(0);
+  simulator->run_for(10s);
+  EXPECT_THAT(show_volume().problem(), HasSubstr("--commit"));
+  ASSERT_OK(commit_migration());
+  EXPECT_EQ(*run_operation(std::move(read)), 1);
+}
+
 // The source is cut off with an admitted write, and the destination has read its block.
 class AdmittedWriteTest : public MigrationTest {
  protected:
