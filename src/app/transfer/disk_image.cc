@@ -193,7 +193,15 @@ Status check_header(RawImage& file, const std::string& path, std::string_view fo
     return make_error(ErrorCode::kInvalidArgument, "{} {} a qcow2 header; pass its --format", path,
                       is_qcow2(path, format) ? "lacks" : "has");
   }
-  if (const char* name = find_container_format(header); name != nullptr && format.empty()) {
+  const char* name = find_container_format(header);
+  // A fixed VHD has its header only at its end.
+  if (constexpr std::size_t kFooterBytes = 512;
+      !is_qcow2(path, format) && file.get_size_bytes() > kFooterBytes) {
+    std::string footer(kFooterBytes, '\0');
+    RETURN_IF_ERROR(file.read_bytes(file.get_size_bytes() - kFooterBytes, footer));
+    name = footer.starts_with("conectix") ? "VHD" : name;
+  }
+  if (name != nullptr && format.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{} has a {} header; convert it to raw or qcow2, or pass --format raw to "
                       "import its bytes as they are",

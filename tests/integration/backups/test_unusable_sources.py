@@ -43,6 +43,9 @@ def test_other_image_format_and_reserved_names_are_refused(
     run_program("qemu-img", "create", "-f", "vmdk", image, "1M")
     assert "VMDK" in shared_cluster.run(
         "volume", "import", "refused", image, "--iops", 1000, expected_exit_code=2).stderr
+    run_program("qemu-img", "create", "-f", "vpc", "-o", "subformat=fixed", image, "1M")
+    assert "VHD" in shared_cluster.run(
+        "volume", "import", "refused", image, "--iops", 1000, expected_exit_code=2).stderr
     image.write_bytes(bytes(MIB))
     staging_name = "incomplete-" + 32 * "0"
     assert "unfinished restore" in get_import_error(shared_cluster, image, staging_name)

@@ -490,8 +490,7 @@ ReplyResult FrontendConnection::read_config(const Message& message) const {
   }
   const std::uint64_t size_bytes = get_state().offered_size_bytes;
   if (offset == 0) {
-    const std::uint64_t previous_bytes = get_state().reported_size_bytes.exchange(size_bytes);
-    if (previous_bytes != 0 && previous_bytes != size_bytes) {
+    if (get_state().reported_size_bytes.exchange(size_bytes) != size_bytes) {
       get_state().restored_size_tag = 0;
     }
   }
