@@ -295,7 +295,7 @@ TEST_F(RestoreFaultTest, ImageFromARolledBackEtcdIsNotWrittenIntoALaterVolume) {
   simulator.run_for(2s);
   close_manager_ports(true);
   replace_etcd(etcd_snapshot, {NodeType::kManager});
-  EXPECT_EQ(create_image("nightly", "volume1", 10s).get_code(), ErrorCode::kTimeout);
+  EXPECT_EQ(create_image("nightly", "volume1", 10s).get_code(), ErrorCode::kRefused);
   close_manager_ports(false);
 
   ASSERT_NO_FATAL_FAILURE(expect_complete_restore());
