@@ -9,4 +9,4 @@ An independent tester (a model) found these in its part `record`.
 | `lost_parent_root_blocks_clone_salvage` | The salvage of an intact clone failed | An ancestor without a root failed every query with another error than a lost block's | All its blocks count as allocated and lost |
 
 **Test.** `DamagedMapTest.SnapshotReaderUsesAnIndexPageThatReturns` and `SnapshotReaderListsALostLeafAsAllocated`;
-`LostMetadataSalvageTest.CloneOfADestroyedRootIsSalvagedAndFlattened`.
+`CloneSalvageTest.CloneOfADestroyedRootIsSalvagedAndFlattened`.

@@ -15,5 +15,6 @@ also reads the blocks that the parent and the legacy layer supply, and the salva
 
 **Cost.** Each lease of such a volume reads its whole map once. The check of a clone reads its inherited blocks.
 
-**Not fixed.** A clone is listed only once it has had a lease for 5 s. An unconverted block without an intact copy appears in
+**Not fixed.** A clone is listed only once it has had a lease for 5 s; `CloneThatWasNeverAttachedIsReported` is an expected failure.
+An unconverted block without an intact copy appears in
 `volume check` and as the volume's `problem`, but not in the health.

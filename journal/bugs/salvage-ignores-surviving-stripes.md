@@ -11,7 +11,7 @@ decoded if its unit is gone.
 
 | Lost | The search uses |
 |---|---|
-| The root | The newest checkpoint, and the commit records after it |
+| The root | The newest checkpoint, the commit records after it, and the parent that the volume's record names |
 | A commit record | The records before it, and the other stripes of its commit |
 | The checkpoint | The summaries of the data stripes, in the order of their ids, and the records in their tails |
 
@@ -33,5 +33,6 @@ whose last write was in a lost stripe can have earlier contents, where it used t
   differs, but 32 bits cannot determine the addresses of up to 1,024 blocks.
 - Without a checkpoint, the search stops after 32 GiB of the newest stripes, since their entries stay in the manager's memory.
   It also cannot tell a relocated block from a write that overtook the relocation, or know an earlier revert or discard.
-- Without a root, the copy lacks the blocks of the parent and those with an ancestor's key. It lists them.
-- The source stays refused, so its snapshots cannot be cloned.
+- Without a root, the copy lacks unconverted blocks, and those with the key of a former ancestor. It lists them.
+- The source stays refused, so its snapshots cannot be cloned. `SnapshotBeforeTheLostRecordCanBeAttachedAndCloned` is an
+  expected failure.

@@ -24,10 +24,12 @@ class RootlessVolume final : public ReadOnlyVolume {
     return reader_.read_blocks(range, {*store_, context_.volume_generations});
   }
 
+  Future<Result<WrittenRanges>> find_written_ranges(BlockRange range) override {
+    return reader_.find_written_ranges_by_leaf(range, {*store_, context_.volume_generations});
+  }
+
   Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) override {
-    Future<Result<WrittenRanges>> query =
-        reader_.find_written_ranges(range, {*store_, context_.volume_generations});
-    Result<WrittenRanges> written = co_await query;
+    Result<WrittenRanges> written = co_await find_written_ranges(range);
     CO_RETURN_IF_ERROR(written);
     co_return std::move(written->allocated);
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "backend/layers/clone_volume.h"
 #include "backend/root/root_client.h"
 #include "backend/volume/map_loader.h"
 #include "backend/volume/rootless_volume.h"
@@ -99,6 +100,7 @@ struct SourceState {
   // No lease holder can add the snapshot that a clone needs.
   bool needs_full_copy = false;
   std::unique_ptr<BackendVolume> stripes;  // What remains for a full copy, if anything does.
+  WrappedKeys inherited_keys;  // Without a root: those of the parent that `stripes` includes.
 };
 
 // B5: no lease holder acquires a root below its anchor.
@@ -170,7 +172,7 @@ Future<Result<SourceState>> prepare_source(Operation& operation,
 }
 
 WrappedKeys list_source_keys(const proto::VolumeRecord& source, const SourceState& state) {
-  WrappedKeys keys = state.root ? state.root->keys() : WrappedKeys();
+  WrappedKeys keys = state.root ? state.root->keys() : state.inherited_keys;
   if (!state.root && source.has_log_key()) {
     *keys.Add() = source.log_key();
   }
@@ -282,6 +284,27 @@ Future<Status> complete_target(Operation& operation, const proto::VolumeRecord& 
   co_return co_await replace_unreadable_blocks(operation, target);
 }
 
+// Puts the parent below the stripes of a source without a root, unless the parent's root is lost
+// too.
+Future<Status> add_parent_layer(Operation& operation, const proto::ParentSnapshot& parent,
+                                SourceState& state) {
+  ManagerContext& context = operation.context;
+  const Result<proto::Root> root =
+      co_await read_volume_root(context, parent.volume_id(), parent.root_group_id());
+  if (root.get_status().get_code() == ErrorCode::kRefused ||
+      (root.is_ok() && root->is_tombstone())) {
+    co_return Status();
+  }
+  CO_RETURN_IF_ERROR(root);
+  state.inherited_keys = root->keys();
+  std::unique_ptr<BackendVolume> layers = open_snapshot(context, decode_snapshot_address(parent));
+  state.stripes = state.stripes
+                      ? std::make_unique<CloneVolume>(std::move(state.stripes), std::move(layers),
+                                                      parent.block_count() * kBlockSize)
+                      : std::move(layers);
+  co_return Status();
+}
+
 Future<Status> open_remaining_stripes(Operation& operation, const proto::VolumeRecord& source,
                                       SourceState& state) {
   ManagerContext& context = operation.context;
@@ -301,7 +324,11 @@ Future<Status> open_remaining_stripes(Operation& operation, const proto::VolumeR
   Result<std::unique_ptr<BackendVolume>> stripes = co_await opening;
   CO_RETURN_IF_ERROR(stripes);
   state.stripes = *std::move(stripes);
-  co_return Status();
+  // A legacy layer hides blocks of the parent.
+  if (!source.has_parent() || source.parent().is_incomplete() || source.has_legacy_layer()) {
+    co_return Status();
+  }
+  co_return co_await add_parent_layer(operation, source.parent(), state);
 }
 
 Future<Status> load_remaining_contents(Operation& operation, const proto::VolumeRecord& source,

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "clone_fixture.h"
+#include "support/checkers/targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -70,6 +71,16 @@ TEST_F(LostBlockReportTest, InheritedBlockIsReportedUntilItIsOverwritten) {
   EXPECT_TRUE(apply_command(&Manager::check_volume, "clone").is_consistent());
 }
 
+TEST_F(LostBlockReportTest, CloneThatWasNeverAttachedIsReported) {
+  create_damaged_snapshot();
+  ASSERT_OK(get_status(
+      run_command(&Manager::create_volume, make_clone_request("clone", "source@damaged"))));
+  const bool is_in_health = get_health() == "critical";
+  const bool is_in_check = !apply_command(&Manager::check_volume, "clone").is_consistent();
+  expect_at_least("reporting_command_count", (is_in_health ? 1 : 0) + (is_in_check ? 1 : 0), 2,
+                  ExpectedFailure{.regression_limit = 1});
+}
+
 TEST_F(LostBlockReportTest, BlockThatARevertBringsBackIsReported) {
   create_damaged_snapshot();
   apply_command(&Manager::detach_volume, "source");
@@ -90,7 +101,8 @@ TEST_F(LostBlockReportTest, BlockWhoseHolderCrashedWithoutAManagerIsReported) {
   restart_managers();
   simulator.run_for(10s);
   EXPECT_EQ(get_health(), "critical");
-  EXPECT_THAT(apply_command(&Manager::show_volume, "source").problem(), HasSubstr("offset_bytes=0"));
+  EXPECT_THAT(apply_command(&Manager::show_volume, "source").problem(),
+              HasSubstr("offset_bytes=0"));
 }
 
 TEST_F(LostBlockReportTest, OverwritesUnderAnotherLeaseEndTheReportOfManyRanges) {

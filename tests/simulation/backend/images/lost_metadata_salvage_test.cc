@@ -3,6 +3,7 @@
 #include "backend/root/root_client.h"
 #include "journal_loss_fixture.h"
 #include "manager/placement/table_store.h"
+#include "support/checkers/targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -155,6 +156,22 @@ TEST_F(LostMetadataSalvageTest, SnapshotBeforeTheLostRecordCanBeAttached) {
   ASSERT_OK(get_status(run_command(&Manager::detach_snapshot, request)));
   delete_volume("source");
   expect_nothing_leaked();
+}
+
+TEST_F(LostMetadataSalvageTest, SnapshotBeforeTheLostRecordCanBeAttachedAndCloned) {
+  start_cluster({0, 64});
+  create_snapshot("source@old");
+  write_checkpoint();
+  write_blocks("source", {11, 1}, 3);
+  apply_command(&Manager::destage_volume, "source");
+  ASSERT_NO_FATAL_FAILURE(corrupt_last_commit_record());
+  restart_owner();
+  simulator.run_for(20s);
+  const bool is_attached = attach_snapshot("source@old").is_ok();
+  const bool is_cloned =
+      run_command(&Manager::create_volume, make_clone_request("clone", "source@old")).is_ok();
+  expect_at_least("working_command_count", (is_attached ? 1 : 0) + (is_cloned ? 1 : 0), 2,
+                  ExpectedFailure{.regression_limit = 1});
 }
 
 TEST_F(LostMetadataSalvageTest, SnapshotOfALostCheckpointIsRefused) {
@@ -315,21 +332,42 @@ TEST_F(LostMetadataSalvageTest, CopyHasTheCodedStripesOfADestroyedRoot) {
   EXPECT_EQ(read_blocks("copy", {3000, 1}), 3);
 }
 
-TEST_F(LostMetadataSalvageTest, CloneOfADestroyedRootIsSalvagedAndFlattened) {
-  options.storage_count = 9;
-  start_cluster({0, 64}, kMiB);
-  create_image("base");
-  const std::vector<SimulatedNode*> lost_nodes = list_root_nodes(read_source());
-  const auto shares_lost_node = [&] {
-    return std::ranges::any_of(list_root_nodes(read_source()), [&](const SimulatedNode* node) {
-      return std::ranges::count(lost_nodes, node) > 0;
-    });
-  };
-  while (shares_lost_node()) {
-    delete_volume("source");
-    attach_new_clone("source", "base", "host0");
+class CloneSalvageTest : public LostMetadataSalvageTest {
+ protected:
+  // "source" becomes a clone whose root shares no node with that of its image.
+  void SetUp() override {
+    options.storage_count = 9;
+    start_cluster({0, 64}, kMiB);
+    create_image("base");
+    image_root_nodes = list_root_nodes(read_source());
+    const auto is_image_node = [this](const SimulatedNode* node) {
+      return std::ranges::count(image_root_nodes, node) > 0;
+    };
+    while (std::ranges::any_of(list_root_nodes(read_source()), is_image_node)) {
+      delete_volume("source");
+      attach_new_clone("source", "base", "host0");
+    }
   }
-  destroy_nodes(lost_nodes);
+
+  std::vector<SimulatedNode*> image_root_nodes;
+};
+
+TEST_F(CloneSalvageTest, CopyOfACloneWithoutARootHasTheBlocksOfItsParent) {
+  write_blocks("source", {10, 4}, 2);
+  apply_command(&Manager::destage_volume, "source");
+  simulator.run_for(2s);
+  destroy_nodes(list_root_nodes(read_source()));
+  restart_owner();
+  const Result<admin::v1::Volume> copy = salvage_volume();
+  ASSERT_OK(copy.get_status());
+  EXPECT_TRUE(copy->has_outdated_blocks());
+  attach_volume("copy", "host1");
+  EXPECT_EQ(read_blocks("copy", {0, 10}), 1);
+  EXPECT_EQ(read_blocks("copy", {10, 4}), 2);
+}
+
+TEST_F(CloneSalvageTest, CloneOfADestroyedRootIsSalvagedAndFlattened) {
+  destroy_nodes(image_root_nodes);
   restart_owner();
   simulator.run_for(10s);
   write_blocks("source", {10, 4}, 2);
