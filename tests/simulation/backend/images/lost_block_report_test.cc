@@ -107,9 +107,12 @@ TEST_F(LostBlockReportTest, BlockWhoseHolderCrashedWithoutAManagerIsReported) {
 
 TEST_F(LostBlockReportTest, OverwritesUnderAnotherLeaseEndTheReportOfManyRanges) {
   constexpr std::uint64_t kRangeCount = 200;
+  options.cache_size_bytes = 512 * kMiB;
+  options.storage_size_bytes = kGiB;
   start_cluster({0, 64});
   write_corrupt_blocks(kRangeCount);
   apply_command(&Manager::destage_volume, "source");
+  ASSERT_EQ(apply_command(&Manager::check_volume, "source").lost_block_count(), kRangeCount);
   attach_volume("source", "host1");
   ASSERT_EQ(get_health(), "critical");
   for (std::uint64_t index = 0; index < kRangeCount; ++index) {
