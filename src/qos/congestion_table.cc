@@ -23,6 +23,7 @@ void CongestionTable::record_response(const Response& response, VolumePacer& pac
   const Duration residence = std::min(response.congestion.residence, response.latency);
   const Duration transit = response.latency - residence;
   min_transit_ = std::min(min_transit_, transit);
+  path_.record_delay(transit - min_transit_, now);
   if (is_read) {
     min_residence_ = std::min(min_residence_, residence);
   }
@@ -64,6 +65,7 @@ RequestTag CongestionTable::complete_tag(std::uint32_t shard_id, double cost, Re
 Congestion CongestionTable::get_congestion(std::uint32_t shard_id, TimePoint now) const {
   Congestion congestion = get_entry(shard_id, now).congestion;
   congestion.price = std::max(congestion.price, latency_price_.get_price(now));
+  congestion.is_path_queued = path_.is_queued(now);
   return congestion;
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "qos/latency_price.h"
+#include "qos/path_monitor.h"
 #include "qos/signals.h"
 #include "qos/volume_pacer.h"
 
@@ -20,6 +21,8 @@ class CongestionTable {
     double cost = 0;  // As for VolumePacer::record_response().
     Duration latency{};
   };
+
+  explicit CongestionTable(EventLoop& loop) : path_(loop) {}
 
   void record_response(const Response& response, VolumePacer& pacer, TimePoint now);
   // For a response whose latency says nothing about the volumes' reservations.
@@ -52,6 +55,7 @@ class CongestionTable {
   double pressure_ = 0;
   TimePoint pressure_expiry_;
   LatencyPrice latency_price_;
+  PathMonitor path_;
 };
 
 }  // namespace twinblk::qos

@@ -35,6 +35,11 @@ constexpr double kMinSensitivity = 0.3;
 constexpr double kMinDrainFraction = 0.1;
 constexpr double kDrainSeconds = 0.15;
 constexpr double kMinOverloadSeconds = 0.3;
+// While at least this fraction of the traffic is overhead, the divisor stays at kOverheadDivisor
+// for kYieldSeconds before it rises further.
+constexpr double kMinOverheadFraction = 0.1;
+constexpr double kOverheadSeconds = 0.25;
+constexpr double kYieldSeconds = 0.5;
 
 // Readers starve from the first of these fractions down to the second, in means over this time.
 constexpr double kStarvationStartFraction = 0.9;
@@ -61,6 +66,7 @@ void PriceController::advance_time(TimePoint now, const DeviceLoad& load) {
 
 void PriceController::record_request(double cost, RequestTag tag) {
   interval_.traffic.add_request(cost, tag);
+  interval_.overhead_cost += tag.is_overhead ? cost : 0;
   interval_.lagging_cost += tag.slack < kMinSlack / 2 ? cost : 0;
   latency_price_.record_request(cost, tag, congestion_.price, time_);
 }
@@ -151,6 +157,20 @@ bool PriceController::update_overload() {
   return is_overloaded && !is_backlog_draining_ && (is_lasting || !is_read_backlog_dominant_);
 }
 
+// A backlog of maintenance must not lower the guests' reservations before maintenance has yielded.
+double PriceController::update_divisor_limit() {
+  overhead_fraction_ =
+      std::lerp(overhead_fraction_, interval_.overhead_cost / std::max(interval_.traffic.cost, 1.0),
+                std::min(interval_.seconds / kOverheadSeconds, 1.0));
+  const double divisor = congestion_.reservation_divisor;
+  yielding_seconds_ =
+      std::clamp(yielding_seconds_ + (divisor >= kOverheadDivisor ? 1 : -1) * interval_.seconds,
+                 0.0, kYieldSeconds);
+  return overhead_fraction_ > kMinOverheadFraction && yielding_seconds_ < kYieldSeconds
+             ? std::max(divisor, kOverheadDivisor)
+             : kMaxReservationDivisor;
+}
+
 // Lowers the volumes' rates by about the fraction `step`.
 void PriceController::apply_step(double step) {
   double& price = congestion_.price;
@@ -159,12 +179,13 @@ void PriceController::apply_step(double step) {
   double price_step = std::clamp(step / std::max(sensitivity_, kMinSensitivity), -kMaxStep,
                                  relative_backlog_ > kMinPriceBacklog ? kMaxStep : 0);
   const bool may_reduce_reservations = update_overload();
+  const double max_divisor = update_divisor_limit();
   if (reservation_divisor > 1 || (step > 0 && spare_fraction_ < kMinSpareFraction)) {
     // Spare traffic gives way first, for example after a volume with a far higher weight starts.
     const double reservation_step = std::clamp(get_tuning().drive.divisor_gain * step, -kMaxStep,
                                                may_reduce_reservations ? kMaxReservationStep : 0);
     reservation_divisor =
-        std::clamp(reservation_divisor * std::exp(reservation_step), 1.0, kMaxReservationDivisor);
+        std::clamp(reservation_divisor * std::exp(reservation_step), 1.0, max_divisor);
   }
   // These hold the price where it just removes the spare traffic, so that it can fall quickly.
   if (reservation_divisor > 1 || spare_fraction_ < kMinSpareFraction / 4) {

@@ -49,6 +49,7 @@ class PriceController {
     double unsaturated_seconds = 0;
     double read_waiting_seconds = 0;
     double lagging_cost = 0;  // Of the requests of volumes that are below their reservations.
+    double overhead_cost = 0;
     double read_backlog_integral = 0;
     double write_backlog_integral = 0;
     double completed_cost = 0;
@@ -59,6 +60,7 @@ class PriceController {
   void finish_interval();
   double compute_step();
   bool update_overload();
+  double update_divisor_limit();
   void update_reader_starvation();
   void apply_step(double step);
 
@@ -73,7 +75,9 @@ class PriceController {
   TimePoint request_time_;  // The end of the latest interval with a volume's request.
   double previous_backlog_ = 0;
   double mean_backlog_ = 0;
-  double overload_seconds_ = 0;  // The recent time with a long backlog and no spare traffic.
+  double overload_seconds_ = 0;   // The recent time with a long backlog and no spare traffic.
+  double overhead_fraction_ = 0;  // A recent mean.
+  double yielding_seconds_ = 0;   // The recent time with a divisor of at least kOverheadDivisor.
   bool is_backlog_draining_ = false;
   bool is_read_backlog_dominant_ = false;
   double relative_backlog_ = 0;  // One at the target.

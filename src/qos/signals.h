@@ -19,6 +19,10 @@ inline constexpr Duration kMaxSlack = std::chrono::milliseconds(25);
 inline constexpr double kMaxReservationDivisor = 256;
 // Lower divisors are transient.
 inline constexpr double kOversubscribedReservationDivisor = 1.1;
+// Maintenance's reservation is also divided by this power of the divisor, so it has given up its
+// factor at kOverheadDivisor.
+inline constexpr double kOverheadDivisorExponent = 32;
+inline constexpr double kOverheadDivisor = 1.045;
 inline constexpr double kMaxPrice = 1e30;
 inline constexpr double kMaxReservationPressure = 64;
 
@@ -135,6 +139,7 @@ struct Congestion {
   double price = 0;                // Zero while the shard has unused capacity.
   double reservation_divisor = 1;  // Above one only while the reservations exceed its capacity.
   Duration residence{};            // The time that the request spent on the shard.
+  bool is_path_queued = false;     // The host adds it; see PathMonitor.
 
   template <typename Response>
   static Congestion decode(const Response& response) {

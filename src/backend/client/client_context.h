@@ -57,7 +57,7 @@ struct StripeClientContext {
   RpcClient& rpc_client;
   GroupDirectory& groups;
   DriveMonitor drives;
-  qos::CongestionTable congestion;
+  qos::CongestionTable congestion{loop};
   std::unique_ptr<SliceScheduler> slice_scheduler;  // May be null.
 
   Semaphore writing_bytes{kMaxWritingBytes};

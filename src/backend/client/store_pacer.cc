@@ -13,13 +13,10 @@ constexpr double kMinWriteFraction = 0.5;
 constexpr double kMaxUnusedCost = 8192;
 // Destage within the paid rate may be this far ahead of it, as a commit of older writes is.
 constexpr Duration kMaxPaidBurst = std::chrono::seconds(10);
-
-// Maintenance gives up its factor before the divisor reaches one that costs any guest its rate.
-qos::Congestion amplify_divisor(qos::Congestion congestion) {
-  congestion.reservation_divisor *= std::min(std::pow(congestion.reservation_divisor, 32),
-                                             qos::get_tuning().pacing.maintenance_factor);
-  return congestion;
-}
+// On a queued path, maintenance keeps this part of what remains without its factor.
+constexpr double kQueuedPathFraction = 0.5;
+// Urgent destage that writes nothing for so long probably waits for maintenance.
+constexpr Duration kMaxDestageGap = std::chrono::milliseconds(70);
 
 qos::RequestTag mark_as_maintenance(qos::RequestTag tag) {
   tag.slack = tag.latency_budget = qos::kMaxSlack;
@@ -51,6 +48,22 @@ void StorePacer::update_maintenance_rate() {
   options.weight *= factor / 2;
   options.min_write_share = 0.5;
   maintenance_.pacer.set_options(options);
+}
+
+// Maintenance gives up its factor before the divisor reaches one that costs any guest its rate. A
+// link or a CPU has no divisor, so there a queue is the signal.
+qos::Congestion StorePacer::adjust_for_maintenance(qos::Congestion congestion) {
+  const TimePoint now = loop_.get_time();
+  destage_time_ = guest_.write_page_count > 0 ? now : destage_time_;
+  const bool should_yield =
+      congestion.is_path_queued && rate_.is_destage_urgent && now - destage_time_ <= kMaxDestageGap;
+  const double factor = qos::get_tuning().pacing.maintenance_factor;
+  congestion.reservation_divisor *=
+      should_yield
+          ? factor / kQueuedPathFraction
+          : std::min(std::pow(congestion.reservation_divisor, qos::kOverheadDivisorExponent),
+                     factor);
+  return congestion;
 }
 
 void StorePacer::begin_commit(Sequence sequence) {
@@ -143,8 +156,8 @@ Future<qos::RequestTag> StorePacer::pay_for_write(Traffic traffic, std::uint64_t
   const double device_cost = static_cast<double>(page_count) / kBlocksPerPaidIo;
   if (traffic == Traffic::kBackground) {
     co_await pay_for_overhead(device_cost, congestion);
-    const qos::RequestTag tag =
-        co_await charge_in_steps(maintenance_.pacer, device_cost, amplify_divisor(congestion));
+    const qos::RequestTag tag = co_await charge_in_steps(maintenance_.pacer, device_cost,
+                                                         adjust_for_maintenance(congestion));
     co_return mark_as_maintenance(tag);
   }
   const double cost = get_write_cost(traffic, page_count);
@@ -152,6 +165,7 @@ Future<qos::RequestTag> StorePacer::pay_for_write(Traffic traffic, std::uint64_t
   congestion.price *= device_cost / cost;
   const qos::RequestTag tag = co_await charge_in_steps(guest_.pacer, cost, congestion);
   sent_page_count_ += page_count;
+  destage_time_ = loop_.get_time();
   co_return tag;
 }
 
@@ -179,7 +193,7 @@ qos::RequestTag StorePacer::charge_read(Traffic traffic, std::uint64_t cost,
   }
   qos::RequestTag tag = get_flow(traffic).pacer.charge_request(
       qos::Traffic::kRead, static_cast<double>(cost),
-      traffic == Traffic::kBackground ? amplify_divisor(congestion) : congestion, now);
+      traffic == Traffic::kBackground ? adjust_for_maintenance(congestion) : congestion, now);
   if (traffic == Traffic::kBackground) {
     return mark_as_maintenance(tag);
   }

@@ -21,6 +21,7 @@ qos::Congestion sum_congestion(StripeClientContext& client, const UnitGroup& gro
   for (const UnitLocation& member : group.get_current_members()) {
     const qos::Congestion congestion = client.get_congestion(member.drive_id);
     const DriveHistory& history = client.drives.get_history(member.drive_id);
+    total.is_path_queued = congestion.is_path_queued;
     if (congestion.reservation_divisor < 2 || history.straggler_bytes == 0 ||
         history.slice_cost >= usual_cost) {
       total.price += congestion.price / group.code.data_count;

@@ -27,6 +27,7 @@ constexpr std::uint64_t kMinRelapseLatencyUs = 20'000;
 constexpr std::uint64_t kMinElevatedLatencyUs = 50'000;
 constexpr std::uint64_t kElevatedLatencyFactor = 8;
 constexpr int kMinElevatedSampleCount = 6;
+constexpr double kMinCapacityFraction = 0.75;  // Of the median.
 
 // Slowness of many nodes in several racks has a common cause, such as the reporter's own link.
 bool are_drives_outliers(const FleetView& view, DriveFilter is_slow) {
@@ -210,12 +211,15 @@ void SuspensionMonitor::record_poll(DriveView& drive, History& history, TimePoin
 
 void SuspensionMonitor::record_latencies(const FleetView& view, TimePoint now) {
   std::vector<std::uint64_t> latencies_us;
+  std::vector<std::uint64_t> capacities_iops;
   for (const DriveView& drive : view.get_drives()) {
     if (drive.report != nullptr) {
       latencies_us.push_back(drive.report->status.operation_time_us());
+      capacities_iops.push_back(drive.report->status.capacity_iops());
     }
   }
   std::ranges::sort(latencies_us);
+  std::ranges::sort(capacities_iops);
   for (const DriveView& drive : view.get_drives()) {
     History& history = histories_[drive.get_id()];
     const auto exceeds_limit = [&](std::uint64_t min_latency_us, std::uint64_t median_factor) {
@@ -226,11 +230,22 @@ void SuspensionMonitor::record_latencies(const FleetView& view, TimePoint now) {
     history.high_latency_time = exceeds_limit(kMinHighLatencyUs, kHighLatencyFactor)
                                     ? std::optional(history.high_latency_time.value_or(now))
                                     : std::nullopt;
+    const std::uint64_t latency_us =
+        drive.report != nullptr ? drive.report->status.operation_time_us() : 0;
+    history.suspended_latency_us =
+        drive.record.is_suspended() ? latency_us : history.suspended_latency_us;
+    // The latency of a saturated drive includes its queue, so only its capacity shows a fault.
+    const bool is_only_queued =
+        drive.report != nullptr && drive.report->status.is_saturated() &&
+        static_cast<double>(drive.report->status.capacity_iops()) >
+            kMinCapacityFraction * static_cast<double>(capacities_iops[capacities_iops.size() / 2]);
     // Only load shows whether a device has recovered, so a readmitted drive has a lower limit.
-    history.has_relapsed = drive.record.suspension_count() > 0 &&
+    history.has_relapsed = drive.record.suspension_count() > 0 && !is_only_queued &&
+                           latency_us != history.suspended_latency_us &&
                            exceeds_limit(kMinRelapseLatencyUs, kHighLatencyFactor);
-    if (exceeds_limit(kMinElevatedLatencyUs, kElevatedLatencyFactor)) {
-      history.elevated_latencies.add_sample(drive.report->status.operation_time_us(), now);
+    if (!is_only_queued && !drive.record.is_suspended() &&
+        exceeds_limit(kMinElevatedLatencyUs, kElevatedLatencyFactor)) {
+      history.elevated_latencies.add_sample(latency_us, now);
     } else {
       history.elevated_latencies = {};
     }

@@ -60,6 +60,8 @@ class SuspensionMonitor {
     std::string new_fault_reporter;  // Since the previous poll.
     // Since when the table has had a fault_reporter without a new report to this manager.
     std::optional<TimePoint> fault_report_time;
+    // At the latest poll during its suspension. An idle drive repeats it after its readmission.
+    std::uint64_t suspended_latency_us = 0;
     bool has_relapsed = false;
     bool is_reported_slow = false;  // Since the previous poll.
     // Earlier reports concern requests that waited for its previous process or during its silence.

@@ -158,6 +158,32 @@ TEST_F(SuspensionMonitorTest, RepeatedLatencyOfAnIdleDriveSuspendsNothing) {
   }
 }
 
+TEST_F(SuspensionMonitorTest, ReadmittedDriveRelapsesOnlyWithANewLatency) {
+  for (int index = 0; index < 10; ++index) {
+    set_first_latency(100ms + index * 1ms);
+    ASSERT_EQ(count_suspensions_after_poll(), index == 9 ? 1 : 0);
+  }
+  count_suspensions_after_poll();
+  ASSERT_EQ(count_suspensions_after_poll(2s), 0);
+  for (int index = 0; index < 20; ++index) {
+    ASSERT_EQ(count_suspensions_after_poll(), 0);
+  }
+  set_first_latency(30ms);
+  EXPECT_EQ(count_suspensions_after_poll(), 1);
+}
+
+TEST_F(SuspensionMonitorTest, LatencyOfASaturatedDriveSuspendsItOnlyIfItsCapacityIsLow) {
+  for (ServerPoll& server : fleet_.get_servers()) {
+    server.drives[0].status.set_is_saturated(true);
+    server.drives[0].status.set_capacity_iops(1000);
+  }
+  for (int index = 0; index < 30; ++index) {
+    fleet_.get_servers()[0].drives[0].status.set_capacity_iops(index < 20 ? 900 : 300);
+    set_first_latency(100ms + index * 1ms);
+    EXPECT_EQ(count_suspensions_after_poll(), index == 29 ? 1 : 0);
+  }
+}
+
 TEST_F(SuspensionMonitorTest, WidespreadElevatedLatencySuspendsNothing) {
   for (std::uint64_t latency_us = 100'000; latency_us < 100'020; ++latency_us) {
     for (std::size_t index = 0; index < 16; ++index) {

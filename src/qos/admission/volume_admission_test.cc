@@ -61,6 +61,22 @@ TEST_F(VolumeAdmissionTest, ExcessReadWaitsForEarlierOneAndForTheShardsTurn) {
   EXPECT_THAT(report.throttle_reasons(), ElementsAre("fair_share"));
 }
 
+TEST_F(VolumeAdmissionTest, ExcessRemoteReadsHaveALargerWindow) {
+  admission->record_read_arrival(32 * kMiB, loop.get_time());
+  std::vector<ReadWindow::Permit> permits;
+  Future<ReadWindow::Permit> read = start_read();
+  for (; read.is_ready() && permits.size() < 100; simulator.run_for(10us)) {
+    permits.push_back(read.take_value());
+    permits.back().mark_remote();
+    read = start_read();
+  }
+  // Each read is four paid I/Os.
+  EXPECT_EQ(permits.size(), 7);
+  permits.pop_back();
+  simulator.run_for(10us);
+  EXPECT_TRUE(read.is_ready());
+}
+
 TEST_F(VolumeAdmissionTest, StalledReadsLeaveThePaidRateAndMayOutliveTheVolume) {
   admission->record_read_arrival(32 * kMiB, loop.get_time());
   std::vector<Future<ReadWindow::Permit>> reads(100);

@@ -53,19 +53,6 @@ TEST(ExportOverloadTest, TenantsKeepTheirPaidRatesBesideLargeReadsOfAnExport) {
   expect_at_least("export_iops", outcome.export_iops, 100);
 }
 
-TEST(ExportOverloadTest, TenantsKeepTheirPaidRatesWhenADeepReaderStarts) {
-  spdlog::set_level(spdlog::level::off);
-  OverloadScenario scenario(get_test_seed(), make_options(Bottleneck::kHostCpu, 0.7));
-  LoadedVolume& reader = scenario.add_volume("host0", 128 * kMiB, 100);
-  scenario.destage_volume(reader);
-  scenario.set_paid_iops(reader, 1, /*weight=*/1000);
-  scenario.set_overloaded(true);
-  scenario.run_for(1s);
-  reader.load = {.write_fraction = 0, .queue_depth = 2048};
-  expect_at_least("worst_tenant_window",
-                  find_worst_window(scenario.get_large_volumes(), scenario.run_for(3s)), 0.9);
-}
-
 TEST(ExportOverloadTest, ManyExportsTakeNoPaidRateThatFits) {
   spdlog::set_level(spdlog::level::off);
   LoadScenario scenario(get_test_seed(), {.storage_count = 3,

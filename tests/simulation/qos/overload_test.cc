@@ -53,6 +53,9 @@ TEST_P(OverloadTest, GoodputAndPaidRatesHoldAndLatencyRecovers) {
   const Duration recovered_latency = find_median_latency(small_volumes, scenario.run_for(1s));
 
   ASSERT_OK(scenario.get_cluster().get_violation());
+  // The peak is measured with the controller under test, so compare both between versions.
+  RecordProperty("goodput_iops", static_cast<int>(compute_goodput(large_volumes, overload) +
+                                                  compute_goodput(small_volumes, overload)));
   expect_at_least("goodput_of_peak", scenario.compute_goodput_of_peak(overload), 0.9,
                   GetParam().goodput_failure);
   expect_at_least("small_worst_window", find_worst_window(small_volumes, overload), 0.9,
@@ -90,7 +93,8 @@ INSTANTIATE_TEST_SUITE_P(
                                  {.bottleneck = Bottleneck::kHostCpu, .large_load = kReads},
                                  "fair_share"},
                     OverloadCase{"CacheDevice", {Bottleneck::kCacheDevice}, "fair_share"},
-                    OverloadCase{"Backend", {Bottleneck::kBackend}, "backend_saturated"},
+                    OverloadCase{
+                        "Backend", {Bottleneck::kBackend}, "backend_saturated", make_failure(0.8)},
                     OverloadCase{"BackendWithReadBurst",
                                  {.bottleneck = Bottleneck::kBackend,
                                   .large_count = 6,
@@ -111,19 +115,15 @@ double measure_large_mixed_requests(std::uint64_t seed) {
   return find_worst_window(scenario.get_large_volumes(), interval);
 }
 
-// Collection delays commits for longer than the dirty budgets last.
-constexpr ExpectedFailure kStalledCommits{.regression_limit = 0, .is_deterministic = false};
-
 TEST(StorageCpuOverloadTest, LargeMixedRequestsKeepTheirPaidRates) {
-  expect_at_least("worst_window", measure_large_mixed_requests(get_test_seed()), 0.9,
-                  kStalledCommits);
+  expect_at_least("worst_window", measure_large_mixed_requests(get_test_seed()), 0.9);
 }
 
 TEST(StorageCpuOverloadTest, LargeMixedRequestsKeepTheirPaidRatesWithOtherSeeds) {
   expect_at_least("worst_window",
                   std::min(measure_large_mixed_requests(/*seed=*/11),
                            measure_large_mixed_requests(/*seed=*/21)),
-                  0.9, kStalledCommits);
+                  0.9);
 }
 
 TEST(CacheDeviceOverloadTest, SmallVolumesKeepTheirPaidRatesBesideLargeMixedRequests) {

@@ -21,6 +21,9 @@ constexpr std::size_t kCheckpointUndersizedCount = 24;
 constexpr std::size_t kMaxUndersizedCount = 56;
 constexpr std::uint64_t kCheckpointEntryCount = 2'000'000;
 constexpr std::uint64_t kMaxEntryCount = 3'000'000;
+// While a step runs, the last commits below a limit are spaced as if they had to last this period.
+constexpr int kMaxSpacedCommitCount = 30;
+constexpr Duration kCommitSpacingPeriod = std::chrono::milliseconds(1500);
 
 // Under random writes a checkpoint rewrites the whole map, so their number follows its size.
 constexpr std::uint64_t kCheckpointLiveDivisor = 64;
@@ -63,7 +66,23 @@ Future<> MaintenanceScheduler::wait_for_step() {
   }
 }
 
+// Small commits would reach a limit early in a long step, and the guest would stall for the rest of
+// it. Spaced ones become larger instead.
+Duration MaintenanceScheduler::compute_commit_interval() const {
+  const auto count_free = [](std::size_t count, std::size_t limit) {
+    return static_cast<int>(limit - std::min(count, limit - 1));
+  };
+  const int free_count =
+      std::min(count_free(context_.records.size(), kMaxRecordCount),
+               count_free(context_.count_undersized_stripes(), kMaxUndersizedCount));
+  return free_count > kMaxSpacedCommitCount ? Duration() : kCommitSpacingPeriod / free_count;
+}
+
 Future<> MaintenanceScheduler::wait_for_commit_capacity(bool adds_entries) {
+  if (const TimePoint time = commit_time_ + compute_commit_interval();
+      time > context_.loop.get_time()) {
+    co_await wait_at_most(context_.loop, time - context_.loop.get_time(), wait_for_step());
+  }
   // Undersized stripes stay if they are unreadable, or merging them would take space (B8).
   const std::uint64_t max_step_count = step_count_ + kMaxAwaitedStepCount;
   while (context_.failure.is_ok() &&
@@ -76,6 +95,7 @@ Future<> MaintenanceScheduler::wait_for_commit_capacity(bool adds_entries) {
     COUNT_PROBE("stripe_volume.delayed_commit");
     co_await wait_for_step();
   }
+  commit_time_ = context_.loop.get_time();
 }
 
 Future<Status> MaintenanceScheduler::collect_before_release() {

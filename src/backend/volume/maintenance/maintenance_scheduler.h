@@ -24,6 +24,7 @@ class MaintenanceScheduler {
  private:
   Future<> run_maintenance();
   Future<> wait_for_step();
+  Duration compute_commit_interval() const;
   // Completes at `deadline`, or when the store's policy allows more collection than `known`.
   Future<> wait_for_policy_change(StorePolicy known, TimePoint deadline);
   // These return false if there is nothing to do.
@@ -44,6 +45,7 @@ class MaintenanceScheduler {
   bool has_own_checkpoint_ = false;
   bool was_last_step_checkpoint_ = false;
   std::uint64_t max_round_block_count_;
+  TimePoint commit_time_ = TimePoint::min();  // When the latest commit was admitted.
   TimePoint checkpoint_time_;
   TimePoint interval_end_time_;
   std::uint64_t interval_start_block_count_ = 0;

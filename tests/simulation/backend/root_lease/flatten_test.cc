@@ -185,8 +185,7 @@ TEST(FlattenRateTest, B12CopiesLeaveAnotherVolumeItsPaidRate) {
         cluster.call_manager(&Manager::flatten_volume, request, 10s))));
   }
   const TimeInterval interval = scenario.run_for(30s);
-  expect_at_least("worst_window", find_worst_window({&reader, 1}, interval), 0.9,
-                  ExpectedFailure{.regression_limit = 0.87, .is_deterministic = false});
+  expect_at_least("worst_window", find_worst_window({&reader, 1}, interval), 0.9);
   EXPECT_GE(get_probe_counter("host.base_extents_committed"), commit_count + clones.size());
 }
 
