@@ -10,10 +10,12 @@ read only the volume's own root.
 **Fix.** The map is the source of the list. If a root of the chain has ever marked a block, each new lease holder reads the
 lost entries in the background and replaces the recorded ranges. A lease that only reverts waits for that. `volume check`
 also reads the blocks that the parent and the legacy layer supply, and the salvage asks the ancestors' roots.
+Before it rejects a volume as intact, it runs that check, which also finds a page that is corrupt on all its drives.
 
-**Test.** `LostBlockReportTest`.
+**Test.** `LostBlockReportTest`, and `LostMetadataSalvageTest.PageThatIsCorruptOnAllDrivesIsListedWithoutAnAbandonment`.
 
-**Cost.** Each lease of such a volume reads its whole map once. The check of a clone reads its inherited blocks.
+**Cost.** Each lease of such a volume reads its whole map once. The check of a clone reads its inherited blocks, and
+the salvage of an intact volume reads all of it before it is rejected.
 
 **Not fixed.** A clone is listed only once it has had a lease for 5 s; `CloneThatWasNeverAttachedIsReported` is an expected failure.
 An unconverted block without an intact copy appears in

@@ -16,6 +16,7 @@
 #include "manager/volumes/salvage_size.h"
 #include "manager/volumes/unreadable_ranges.h"
 #include "manager/volumes/volume_catalog.h"
+#include "manager/volumes/volume_check.h"
 #include "manager/volumes/volume_roots.h"
 
 namespace twinblk {
@@ -119,6 +120,16 @@ Future<Status> destage_intact_log(Operation& operation, const proto::VolumeRecor
     const auto parent = open_snapshot(operation.context, decode_snapshot_address(root.parent()));
     has_lost_blocks = co_await parent->check_for_lost_blocks();
     CO_RETURN_IF_ERROR(has_lost_blocks);
+  }
+  // Nothing records a page that is corrupt beyond its code.
+  if (!*has_lost_blocks) {
+    admin::v1::CheckVolumeRequest check_request;
+    check_request.set_name(source.name());
+    const Result<admin::v1::VolumeCheck> check =
+        co_await try_check_volume(operation, check_request);
+    has_lost_blocks =
+        check.is_ok() &&
+        check->lost_block_count() + check->lost_map_page_count() + check->lost_stripe_count() > 0;
   }
   if (!*has_lost_blocks) {
     co_return make_error(ErrorCode::kFailedPrecondition,

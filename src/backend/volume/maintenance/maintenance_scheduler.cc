@@ -39,6 +39,8 @@ constexpr std::uint64_t kRecordsPerRound = 8;
 constexpr std::uint64_t kIdleLiveDivisor = 4096;
 // Enough to finish a step, write a checkpoint and merge its undersized stripes.
 constexpr std::uint64_t kMaxAwaitedStepCount = 4;
+// These take about a minute, and end with the smallest possible round.
+constexpr std::uint64_t kMaxReleaseNoSpaceRoundCount = 16;
 constexpr Duration kFullClusterPollInterval = std::chrono::seconds(5);
 constexpr Duration kPolicyPollInterval = std::chrono::seconds(1);
 
@@ -107,13 +109,15 @@ Future<Status> MaintenanceScheduler::collect_before_release() {
     while (!is_deletion_complete(context_) && context_.failure.is_ok()) {
       co_await context_.changed.wait();
     }
-    if (space_retry_time_) {
+    // The lease keeps its host from being drained, and from taking that of a deletion.
+    const bool should_retry = no_space_round_count_ < kMaxReleaseNoSpaceRoundCount;
+    if (space_retry_time_ && should_retry) {
       co_await context_.loop.sleep_until(*space_retry_time_);
     }
     const std::uint64_t empty_step_count = empty_step_count_;
     co_await wait_for_step();
     is_complete = empty_step_count_ > empty_step_count && is_deletion_complete(context_) &&
-                  !space_retry_time_;
+                  (!space_retry_time_ || !should_retry);
   }
   co_return context_.failure;
 }
@@ -215,6 +219,7 @@ void MaintenanceScheduler::record_round(CollectionResult result, std::uint64_t b
                                         std::size_t record_count) {
   // Rounds that failed together return smaller and at different times, so that some complete.
   if (result == CollectionResult::kNoSpace) {
+    ++no_space_round_count_;
     const Duration delay = space_backoff_.take_delay();
     const auto jitter_count =
         context_.loop.generate_random() % static_cast<std::uint64_t>(delay.count());
@@ -223,6 +228,7 @@ void MaintenanceScheduler::record_round(CollectionResult result, std::uint64_t b
     return;
   }
   space_backoff_.reset_delay();
+  no_space_round_count_ = 0;
   max_round_block_count_ =
       record_count > kRecordsPerRound
           ? std::max<std::uint64_t>(block_count * kRecordsPerRound / record_count,

@@ -54,6 +54,7 @@ class MaintenanceScheduler {
   // Of a round without gain. No other starts until the interval ends or the policy changes.
   std::optional<StorePolicy> paused_policy_;
   std::optional<TimePoint> space_retry_time_;  // Set if the last round found no space.
+  std::uint64_t no_space_round_count_ = 0;     // Since the last round that fitted.
   Backoff space_backoff_{std::chrono::milliseconds(100), std::chrono::seconds(8)};
   bool is_collection_deferred_ = false;  // The throttle has refused the last round.
   std::uint32_t release_count_ = 0;      // Of calls in progress.

@@ -59,6 +59,18 @@ TEST_F(FullClusterTest, RoundThatDoesNotFitReleasesItsSpaceAndShrinks) {
   verify_volume();
 }
 
+TEST_F(FullClusterTest, ReleaseEndsAlthoughNoRoundFits) {
+  storage.policy.usual_code = {1, 2};
+  write_volume();
+  discard_quarter();
+  // A checkpoint fits, and the live blocks of one stripe do not.
+  storage.reserved_limit_bytes = storage.raw_bytes + storage.policy.usual_code.get_raw_bytes(30);
+  const Future<Status> release = get_volume().collect_before_release();
+  ASSERT_TRUE(simulator.run_until([&] { return release.is_ready(); }, 5min));
+  EXPECT_GT(get_stored_ratio(), 1.3);
+  verify_volume({.is_released = true});
+}
+
 TEST_F(FullClusterTest, GuestDoesNotWaitForStripesToGetAWiderCode) {
   storage.policy.usual_code = {1, 2};
   storage.policy.garbage_allowance = 0.1;

@@ -293,6 +293,18 @@ TEST_F(LostMetadataSalvageTest, CopyHasTheEncryptedLogOfADestroyedRoot) {
   EXPECT_EQ(read_blocks("copy", {12, 1}), 3);
 }
 
+TEST_F(LostMetadataSalvageTest, PageThatIsCorruptOnAllDrivesIsListedWithoutAnAbandonment) {
+  options.key_source = nullptr;
+  start_cluster({0, 64});
+  write_blocks("source", {11, 1}, 3);
+  write_checkpoint();
+  const std::vector<std::byte> page(kBlockSize, std::byte{3});
+  corrupt_pages(compute_block_checksum(page));
+  const Result<admin::v1::Volume> copy = salvage_volume();
+  ASSERT_OK(copy.get_status());
+  EXPECT_EQ(copy->unreadable_bytes(), kBlockSize);
+}
+
 TEST_F(LostMetadataSalvageTest, CopyHasTheBlocksOfALostCheckpoint) {
   start_cluster({0, 64});
   write_checkpoint();
