@@ -21,6 +21,9 @@ constexpr std::size_t kCheckpointUndersizedCount = 24;
 constexpr std::size_t kMaxUndersizedCount = 56;
 constexpr std::uint64_t kCheckpointEntryCount = 2'000'000;
 constexpr std::uint64_t kMaxEntryCount = 3'000'000;
+// While a step runs, the last commits below a limit are spaced as if they had to last this period.
+constexpr int kMaxSpacedCommitCount = 30;
+constexpr Duration kCommitSpacingPeriod = std::chrono::milliseconds(1500);
 
 // Under random writes a checkpoint rewrites the whole map, so their number follows its size.
 constexpr std::uint64_t kCheckpointLiveDivisor = 64;
@@ -36,6 +39,8 @@ constexpr std::uint64_t kRecordsPerRound = 8;
 constexpr std::uint64_t kIdleLiveDivisor = 4096;
 // Enough to finish a step, write a checkpoint and merge its undersized stripes.
 constexpr std::uint64_t kMaxAwaitedStepCount = 4;
+// These take about a minute, and end with the smallest possible round.
+constexpr std::uint64_t kMaxReleaseNoSpaceRoundCount = 16;
 constexpr Duration kFullClusterPollInterval = std::chrono::seconds(5);
 constexpr Duration kPolicyPollInterval = std::chrono::seconds(1);
 
@@ -63,7 +68,23 @@ Future<> MaintenanceScheduler::wait_for_step() {
   }
 }
 
+// Small commits would reach a limit early in a long step, and the guest would stall for the rest of
+// it. Spaced ones become larger instead.
+Duration MaintenanceScheduler::compute_commit_interval() const {
+  const auto count_free = [](std::size_t count, std::size_t limit) {
+    return static_cast<int>(limit - std::min(count, limit - 1));
+  };
+  const int free_count =
+      std::min(count_free(context_.records.size(), kMaxRecordCount),
+               count_free(context_.count_undersized_stripes(), kMaxUndersizedCount));
+  return free_count > kMaxSpacedCommitCount ? Duration() : kCommitSpacingPeriod / free_count;
+}
+
 Future<> MaintenanceScheduler::wait_for_commit_capacity(bool adds_entries) {
+  if (const TimePoint time = commit_time_ + compute_commit_interval();
+      time > context_.loop.get_time()) {
+    co_await wait_at_most(context_.loop, time - context_.loop.get_time(), wait_for_step());
+  }
   // Undersized stripes stay if they are unreadable, or merging them would take space (B8).
   const std::uint64_t max_step_count = step_count_ + kMaxAwaitedStepCount;
   while (context_.failure.is_ok() &&
@@ -76,6 +97,7 @@ Future<> MaintenanceScheduler::wait_for_commit_capacity(bool adds_entries) {
     COUNT_PROBE("stripe_volume.delayed_commit");
     co_await wait_for_step();
   }
+  commit_time_ = context_.loop.get_time();
 }
 
 Future<Status> MaintenanceScheduler::collect_before_release() {
@@ -87,13 +109,15 @@ Future<Status> MaintenanceScheduler::collect_before_release() {
     while (!is_deletion_complete(context_) && context_.failure.is_ok()) {
       co_await context_.changed.wait();
     }
-    if (space_retry_time_) {
+    // The lease keeps its host from being drained, and from taking that of a deletion.
+    const bool should_retry = no_space_round_count_ < kMaxReleaseNoSpaceRoundCount;
+    if (space_retry_time_ && should_retry) {
       co_await context_.loop.sleep_until(*space_retry_time_);
     }
     const std::uint64_t empty_step_count = empty_step_count_;
     co_await wait_for_step();
     is_complete = empty_step_count_ > empty_step_count && is_deletion_complete(context_) &&
-                  !space_retry_time_;
+                  (!space_retry_time_ || !should_retry);
   }
   co_return context_.failure;
 }
@@ -195,6 +219,7 @@ void MaintenanceScheduler::record_round(CollectionResult result, std::uint64_t b
                                         std::size_t record_count) {
   // Rounds that failed together return smaller and at different times, so that some complete.
   if (result == CollectionResult::kNoSpace) {
+    ++no_space_round_count_;
     const Duration delay = space_backoff_.take_delay();
     const auto jitter_count =
         context_.loop.generate_random() % static_cast<std::uint64_t>(delay.count());
@@ -203,6 +228,7 @@ void MaintenanceScheduler::record_round(CollectionResult result, std::uint64_t b
     return;
   }
   space_backoff_.reset_delay();
+  no_space_round_count_ = 0;
   max_round_block_count_ =
       record_count > kRecordsPerRound
           ? std::max<std::uint64_t>(block_count * kRecordsPerRound / record_count,

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "clone_fixture.h"
+#include "support/checkers/targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -70,6 +71,16 @@ TEST_F(LostBlockReportTest, InheritedBlockIsReportedUntilItIsOverwritten) {
   EXPECT_TRUE(apply_command(&Manager::check_volume, "clone").is_consistent());
 }
 
+TEST_F(LostBlockReportTest, CloneThatWasNeverAttachedIsReported) {
+  create_damaged_snapshot();
+  ASSERT_OK(get_status(
+      run_command(&Manager::create_volume, make_clone_request("clone", "source@damaged"))));
+  const bool is_in_health = get_health() == "critical";
+  const bool is_in_check = !apply_command(&Manager::check_volume, "clone").is_consistent();
+  expect_at_least("reporting_command_count", (is_in_health ? 1 : 0) + (is_in_check ? 1 : 0), 2,
+                  ExpectedFailure{.regression_limit = 1});
+}
+
 TEST_F(LostBlockReportTest, BlockThatARevertBringsBackIsReported) {
   create_damaged_snapshot();
   apply_command(&Manager::detach_volume, "source");
@@ -90,14 +101,18 @@ TEST_F(LostBlockReportTest, BlockWhoseHolderCrashedWithoutAManagerIsReported) {
   restart_managers();
   simulator.run_for(10s);
   EXPECT_EQ(get_health(), "critical");
-  EXPECT_THAT(apply_command(&Manager::show_volume, "source").problem(), HasSubstr("offset_bytes=0"));
+  EXPECT_THAT(apply_command(&Manager::show_volume, "source").problem(),
+              HasSubstr("offset_bytes=0"));
 }
 
 TEST_F(LostBlockReportTest, OverwritesUnderAnotherLeaseEndTheReportOfManyRanges) {
   constexpr std::uint64_t kRangeCount = 200;
+  options.cache_size_bytes = 512 * kMiB;
+  options.storage_size_bytes = kGiB;
   start_cluster({0, 64});
   write_corrupt_blocks(kRangeCount);
   apply_command(&Manager::destage_volume, "source");
+  ASSERT_EQ(apply_command(&Manager::check_volume, "source").lost_block_count(), kRangeCount);
   attach_volume("source", "host1");
   ASSERT_EQ(get_health(), "critical");
   for (std::uint64_t index = 0; index < kRangeCount; ++index) {
