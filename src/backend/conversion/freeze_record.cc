@@ -126,16 +126,27 @@ std::set<std::string> list_in_sync_nodes(const Map& map) {
   return names;
 }
 
-std::set<std::string> list_nodes_of_awaited_devices(const Map& map, const Record& record) {
-  std::set<std::string> names;
+bool give_up_listed_devices(const Map& map, const std::set<std::string>& removed_nodes,
+                            Record& record) {
+  const auto is_removed = [&](const auto& device) { return removed_nodes.contains(device.first); };
+  bool has_changed = false;
   for (int index = 0; index < std::min(map.groups_size(), record.groups_size()); ++index) {
-    if (record.groups(index).awaits_listed_device()) {
-      for (const auto& [node_name, format_id] : list_in_sync_devices(map, map.groups(index))) {
-        names.insert(node_name);
-      }
+    if (record.groups(index).awaits_listed_device() &&
+        std::ranges::all_of(list_in_sync_devices(map, map.groups(index)), is_removed)) {
+      record.mutable_groups(index)->clear_awaits_listed_device();
+      has_changed = true;
     }
   }
-  return names;
+  return has_changed;
+}
+
+Record make_reader_record(Record record) {
+  for (Record::Group& group : *record.mutable_groups()) {
+    for (Record::Variant& variant : *group.mutable_variants()) {
+      variant.set_is_complete(variant.is_complete() && !group.awaits_listed_device());
+    }
+  }
+  return record;
 }
 
 void add_inventory(const Map& map, int source_index, const Inventory& inventory, Record& record) {
@@ -143,12 +154,6 @@ void add_inventory(const Map& map, int source_index, const Inventory& inventory,
   const std::string& node_name = record.sources(source_index).node_name();
   const int group_count = std::min(map.groups_size(), record.groups_size());
   for (const Inventory::Store& store : inventory.stores()) {
-    for (int index = 0; index < group_count; ++index) {
-      if (record.groups(index).awaits_listed_device() &&
-          list_in_sync_devices(map, map.groups(index)).contains({node_name, store.format_id()})) {
-        record.mutable_groups(index)->clear_awaits_listed_device();
-      }
-    }
     for (const Inventory::Group& replica : store.groups()) {
       if (store.map_id() != record.map_id() ||
           std::cmp_greater_equal(replica.index(), group_count)) {
@@ -160,12 +165,20 @@ void add_inventory(const Map& map, int source_index, const Inventory& inventory,
         continue;
       }
       // Once a group has been readable, a late replica must not change what it returns.
-      const bool is_decided = record.is_frozen() &&
+      const bool is_decided = record.is_frozen() && !group.awaits_listed_device() &&
                               std::ranges::any_of(group.variants(), &Record::Variant::is_complete);
       add_replica(
           group, source_index, replica.digest(),
           !is_decided && replica.has_marker() &&
               (group.is_unverified() || is_bound_to_store(map, placement, node_name, store)));
+    }
+  }
+  for (const Inventory::Store& store : inventory.stores()) {
+    for (int index = 0; index < group_count; ++index) {
+      if (record.groups(index).awaits_listed_device() &&
+          list_in_sync_devices(map, map.groups(index)).contains({node_name, store.format_id()})) {
+        record.mutable_groups(index)->clear_awaits_listed_device();
+      }
     }
   }
 }

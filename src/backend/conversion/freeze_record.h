@@ -26,9 +26,14 @@ proto::FreezeRecord create_freeze_record(const proto::ChunkPlacement& map, bool 
 // The nodes of the in-sync replicas.
 std::set<std::string> list_in_sync_nodes(const proto::ChunkPlacement& map);
 
-// The nodes of the in-sync replicas of each group with awaits_listed_device.
-std::set<std::string> list_nodes_of_awaited_devices(const proto::ChunkPlacement& map,
-                                                    const proto::FreezeRecord& record);
+// Clears awaits_listed_device where every such device belongs to one of `removed_nodes`. Returns
+// true if that changes `record`.
+bool give_up_listed_devices(const proto::ChunkPlacement& map,
+                            const std::set<std::string>& removed_nodes,
+                            proto::FreezeRecord& record);
+// The record for readers. A group that awaits a listed device has no complete variant in it, since
+// its only replica may be an evicted one.
+proto::FreezeRecord make_reader_record(proto::FreezeRecord record);
 
 // Adds the replicas in the full inventory of record.sources(source_index).
 void add_inventory(const proto::ChunkPlacement& map, int source_index,

@@ -250,6 +250,13 @@ Future<Status> Converter::record_inventories() {
       has_changed = true;
     }
   }
+  std::set<std::string> removed_nodes;
+  for (const proto::NodeRecord& node : context_.cache.list_storage_nodes()) {
+    if (node.is_removed()) {
+      removed_nodes.insert(node.name());
+    }
+  }
+  has_changed |= conversion::give_up_listed_devices(map_, removed_nodes, record);
   if (!record.is_frozen() && list_awaited_nodes(record).empty()) {
     record.set_is_frozen(true);
     has_changed = true;
@@ -273,13 +280,6 @@ std::set<std::string> Converter::list_awaited_nodes(const Record& record) const 
       names.erase(node.name());
     } else if (needs_all_nodes) {
       names.insert(node.name());
-    }
-  }
-  // An evicted replica would otherwise become the only complete one of an unverified group.
-  for (const std::string& name : conversion::list_nodes_of_awaited_devices(map_, record)) {
-    if (const proto::NodeRecord* node = context_.cache.find_node(name);
-        node == nullptr || !node->is_removed()) {
-      names.insert(name);
     }
   }
   return names;
@@ -332,7 +332,7 @@ Result<Record> Converter::get_freeze_record() const {
   if (!record_.is_frozen()) {
     return make_error(ErrorCode::kUnavailable, "this manager knows of no frozen chunks");
   }
-  Record record = record_;
+  Record record = conversion::make_reader_record(record_);
   for (Record::Source& source : *record.mutable_sources()) {
     const proto::NodeRecord* node = context_.cache.find_node(source.node_name());
     const bool is_known =
@@ -407,7 +407,8 @@ void Converter::add_replica_problems(RedundancyReport& report) const {
     }
   }
   std::ptrdiff_t min_count = kReplicaCount;
-  for (const Record::Group& group : record_.groups()) {
+  const Record record = conversion::make_reader_record(record_);
+  for (const Record::Group& group : record.groups()) {
     std::ptrdiff_t count = 0;
     for (const Record::Variant& variant : group.variants()) {
       count += std::ranges::count_if(variant.source_indexes(), [&](std::uint32_t index) {
@@ -438,7 +439,7 @@ RedundancyReport Converter::describe_conversion() const {
   } else if (!record_.is_frozen()) {
     add_problem(report, RedundancyLevel::kCritical,
                 fmt::format("the conversion to stripes waits for storage nodes {}; start each with "
-                            "this version and its original device or, if it is destroyed, run "
+                            "this version or, if it is destroyed, run "
                             "`twinblk node remove NAME "
                             "--accept-rollback-risk`{}",
                             fmt::join(list_awaited_nodes(record_), ", "), cause));

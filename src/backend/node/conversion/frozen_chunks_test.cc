@@ -362,19 +362,23 @@ TEST_F(FrozenChunksTest, UnverifiedGroupNeedsEveryCompleteReplica) {
 TEST_F(FrozenChunksTest, UnverifiedGroupAwaitsOneInSyncDevice) {
   write_block(0, 1, "aaa");
   write_checkpoints();
+  write_block(0, 2, "bb.");
   const SimulatedDevice::Snapshot original_pages = servers[0].builder.get_pages();
   group.mutable_replicas(2)->set_state(Replica::EVICTED);
   group.set_is_unverified(true);
   for (std::size_t index = 0; index < 2; ++index) {
     servers[index].builder = TestStoreBuilder(kSizeBytes, kGeometry, /*format_id=*/99);
+    servers[index].builder.write_checkpoint();
   }
-  write_checkpoints();
   freeze_servers();
-  EXPECT_THAT(list_nodes_of_awaited_devices(map, record), ElementsAre("storage0", "storage1"));
+  const proto::FreezeRecord stored_record = std::exchange(record, make_reader_record(record));
+  EXPECT_EQ(read_blocks({0, 1}), "unreadable");
+  record = stored_record;
   servers[0].device.restore_snapshot(original_pages);
   restart_server(servers[0]);
   record_inventory(0);
-  EXPECT_THAT(list_nodes_of_awaited_devices(map, record), ElementsAre());
+  record = make_reader_record(record);
+  EXPECT_EQ(read_blocks({0, 1}), "b");
 }
 
 TEST_F(FrozenChunksTest, LostGroupRecoversWhenItsDeviceReturnsAfterTheFreeze) {

@@ -54,18 +54,24 @@ class ConversionTest : public CloneFixture {
     store_values({{make_volume_key(record.id()), record.SerializeAsString()}});
   }
 
-  bool is_object_released(std::uint64_t object_id) {
+  template <typename Response, typename Request>
+  Response call_manager(const PeerIdentity& caller, const Request& request) {
     SimulatedEventLoop& loop = cluster->get_operator_loop();
-    SimulatedNetwork network(cluster->get_fabric(), loop, {"storage0", "storage"});
+    SimulatedNetwork network(cluster->get_fabric(), loop, caller);
     RpcClient client(loop, network);
     ManagerClient manager(loop, client, cluster->get_manager_endpoints());
+    const Result<Response> response =
+        simulator.run_until_ready(manager.call<Response>(request, kTimeout));
+    require_success(response.get_status());
+    return *response;
+  }
+
+  bool is_object_released(std::uint64_t object_id) {
     proto::GetConversionProgressRequest request;
     request.set_map_id(kMapId);
     request.add_object_ids(object_id);
-    const auto progress =
-        simulator.run_until_ready(manager.call<proto::ConversionProgress>(request, kTimeout));
-    require_success(progress.get_status());
-    return progress->converted_block_counts(0) != 0;
+    const auto progress = call_manager<proto::ConversionProgress>({"storage0", "storage"}, request);
+    return progress.converted_block_counts(0) != 0;
   }
 
   // Every block of the mock has data.
@@ -143,24 +149,29 @@ TEST_F(ConversionTest, ImageIsCopiedOneChunkAfterAnother) {
   EXPECT_THAT(read_chunk_indexes, testing::ElementsAre(0, 1, 2, 3));
 }
 
-TEST_F(ConversionTest, RestoredMapIsNotFrozenWithoutAnInSyncDeviceOfEachGroup) {
+TEST_F(ConversionTest, UnlistedReplicaOfARestoredMapCountsOnlyOnceTheListedNodesAreRemoved) {
   proto::ChunkPlacement::Shard& shard = *map.add_shards();
   shard.set_node_name("storage0");
   shard.set_format_id(77);
-  map.mutable_groups(0)->set_is_unverified(true);
   map.mutable_groups(0)->add_replicas()->set_state(proto::ChunkPlacement::Replica::IN_SYNC);
-  store_values({{conversion::kChunkPlacementKey, map.SerializeAsString()}});
-  const auto is_frozen = [this] {
-    simulator.run_for(5s);
-    const KeyValue entry = cluster->get_metadata_server().read_key(conversion::kFreezeRecordKey);
-    return parse_record<proto::FreezeRecord>(entry)->is_frozen();
+  *freeze.mutable_groups() = conversion::create_freeze_record(map, /*is_restored=*/true).groups();
+  freeze.mutable_groups(0)->add_variants()->set_is_complete(true);
+  // The conversion does not end while a record is unreadable.
+  store_values({{make_volume_key(unlisted_id), "unreadable"}});
+  store_values({{conversion::kChunkPlacementKey, map.SerializeAsString()},
+                {conversion::kFreezeRecordKey, freeze.SerializeAsString()}});
+  const auto has_complete_variant = [this] {
+    simulator.run_for(2s);
+    const auto record =
+        call_manager<proto::FreezeRecord>({"host0", "host"}, proto::GetFreezeRecordRequest());
+    return record.groups(0).variants(0).is_complete();
   };
-  EXPECT_FALSE(is_frozen());
+  EXPECT_FALSE(has_complete_variant());
 
   auto removal = make_request<admin::v1::RemoveNodeRequest>("storage0");
   removal.set_accept_rollback_risk(true);
   require_success(run_command(&Manager::remove_node, removal).get_status());
-  EXPECT_TRUE(is_frozen());
+  EXPECT_TRUE(has_complete_variant());
 }
 
 }  // namespace

@@ -59,7 +59,7 @@ TEST_F(JointMetadataRollbackTest, RootOfALaterVolumeShowsIt) {
   EXPECT_EQ(read_blocks("source", {0, 256}), 1);
 }
 
-TEST_F(JointMetadataRollbackTest, DestagedWriteOfALaterAttachmentIsRead) {
+TEST_F(JointMetadataRollbackTest, DestagedWriteOfALaterAttachmentRefusesTheVolume) {
   start_cluster();
   apply_command(&Manager::destage_volume, "source");
   apply_command(&Manager::detach_volume, "source");
@@ -70,9 +70,7 @@ TEST_F(JointMetadataRollbackTest, DestagedWriteOfALaterAttachmentIsRead) {
   apply_command(&Manager::detach_volume, "source");
   simulator.run_for(10s);
   roll_back_metadata();
-  if (!is_restore_needed() && try_attach_volume("source", "host0").is_ok()) {
-    EXPECT_EQ(read_blocks("source", {0, 8}), 2);
-  }
+  EXPECT_EQ(try_attach_volume("source", "host0").get_code(), ErrorCode::kRefused);
 }
 
 TEST_F(JointMetadataRollbackTest, CommandThatChangedNoDeviceIsKept) {
