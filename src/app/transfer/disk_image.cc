@@ -85,7 +85,16 @@ class Qcow2Image final : public DiskImage {
     const nlohmann::json options{{"driver", "qcow2"},
                                  {"backing", nullptr},
                                  {"file", {{"driver", protocol}, {"filename", file_path}}}};
-    std::vector<std::string> arguments{"qemu-nbd", "--format=qcow2",
+    // qemu-nbd exits only after a client has negotiated, so the kernel must end it with this
+    // process. The shell covers an end that precedes the request for that signal.
+    std::vector<std::string> arguments{"setpriv",
+                                       "--pdeathsig=KILL",
+                                       "sh",
+                                       "-c",
+                                       R"([ "$PPID" = "$0" ] && exec "$@")",
+                                       std::to_string(getpid()),
+                                       "qemu-nbd",
+                                       "--format=qcow2",
                                        is_writable ? "--cache=writeback" : "--read-only",
                                        "json:" + options.dump()};
     RETURN_IF_ERROR(
@@ -184,7 +193,15 @@ Status check_header(RawImage& file, const std::string& path, std::string_view fo
     return make_error(ErrorCode::kInvalidArgument, "{} {} a qcow2 header; pass its --format", path,
                       is_qcow2(path, format) ? "lacks" : "has");
   }
-  if (const char* name = find_container_format(header); name != nullptr && format.empty()) {
+  const char* name = find_container_format(header);
+  // A fixed VHD has its header only at its end.
+  if (constexpr std::size_t kFooterBytes = 512;
+      !is_qcow2(path, format) && file.get_size_bytes() > kFooterBytes) {
+    std::string footer(kFooterBytes, '\0');
+    RETURN_IF_ERROR(file.read_bytes(file.get_size_bytes() - kFooterBytes, footer));
+    name = footer.starts_with("conectix") ? "VHD" : name;
+  }
+  if (name != nullptr && format.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{} has a {} header; convert it to raw or qcow2, or pass --format raw to "
                       "import its bytes as they are",
@@ -215,6 +232,15 @@ Status format_qcow2_file(const std::string& path, std::uint64_t size_bytes) {
                       wait_status);
   }
   return {};
+}
+
+// Leaves room for a suffix below NAME_MAX. Different names stay different.
+std::string shorten_file_name(std::filesystem::path path) {
+  constexpr std::size_t kMaxNameBytes = 200;
+  if (const std::string name = path.filename(); name.size() > kMaxNameBytes) {
+    path.replace_filename(backup::RepositoryKey("export").compute_id(name));
+  }
+  return path;
 }
 
 void remove_files_with_prefix(const std::filesystem::path& prefix) {
@@ -273,7 +299,7 @@ Status create_output_file(const std::string& path,
                       "{} already exists; remove it or choose another file", path);
   }
   // The directory is the user's, so no fixed name is free.
-  const std::string temporary_prefix = path + ".twinblk-incomplete-";
+  const std::string temporary_prefix = shorten_file_name(path) + ".twinblk-incomplete-";
   remove_files_with_prefix(temporary_prefix);
   std::string temporary_path = temporary_prefix + "XXXXXX";
   const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));

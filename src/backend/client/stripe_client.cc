@@ -3,8 +3,10 @@
 #include <deque>
 #include <map>
 
+#include "backend/api/volume_rate.h"
 #include "backend/client/group_selection.h"
 #include "backend/client/piece_reader.h"
+#include "backend/client/pointer_recovery.h"
 #include "backend/client/read_plan.h"
 #include "backend/client/stripe_confirmation.h"
 #include "backend/client/stripe_writer.h"
@@ -52,6 +54,9 @@ class VolumeStore final : public PacedStripeStore {
   }
   Future<Result<StripeHealth>> verify_stripe(StripePointer stripe) override;
   Future<Result<StripeListing>> list_stripes() override;
+  Future<Result<StoredStripe>> recover_pointer(ListedStripe stripe) override {
+    return recover_stripe_pointer(client_, stripe);
+  }
 
   void set_rate(const VolumeRate& rate) override {
     store_->pacing->set_rate(rate);
@@ -203,6 +208,7 @@ Future<Status> VolumeStore::add_drive_units(DriveId drive_id, StripeTable& strip
       const StripeId id = decode_stripe_id(unit.stripe_id());
       ListedStripe& stripe =
           stripes.try_emplace(id, ListedStripe{id, GroupId{unit.group_id()}}).first->second;
+      stripe.page_count = unit.stripe_page_count();
       ++stripe.unit_count;
       stripe.raw_bytes += unit.unit_page_count() * kBlockSize;
     }
@@ -269,6 +275,9 @@ std::unique_ptr<PacedStripeStore> StripeClient::open_store_for_payer(VolumeId vo
   if (!pacer) {
     pacer = std::make_shared<StorePacer>(context_->loop);
     pacer->set_rate({.paid_iops = payer.paid_iops, .weight = payer.weight});
+    if (payer.volume_id == kExportPayerId) {
+      pacer->exempt_reads_from_divisor();
+    }
     register_payer(*context_, payer.volume_id, pacer);
     context_->background_tasks.add_task(retain_pacer(context_->loop, pacer));
   }

@@ -84,7 +84,11 @@ class HealthAssessor {
     if (is_root_group && count_serving_root_replicas(group, view_) < kMinInSyncRootReplicaCount) {
       ++unwritable_count_;
     }
-    if (depends_on_unreachable_drives(group, view_)) {
+    const auto is_silent = [this](const Member& member) {
+      return view_.get_drive(member.drive_id()).report == nullptr;
+    };
+    if (depends_on_unreachable_drives(group, view_) &&
+        std::ranges::any_of(group.members(), is_silent)) {
       record_blocked_group(group);
       return;
     }
@@ -121,8 +125,7 @@ class HealthAssessor {
                             fmt::join(blocking_nodes_, " ")));
     add_problem(lost_count_, RedundancyLevel::kCritical,
                 "have stripes with too few reachable intact units; the logs of the storage nodes "
-                "name the volumes. A drain of their drives waits until those blocks are "
-                "overwritten or discarded");
+                "name the volumes. Overwrite or discard their lost blocks, or delete them");
     add_problem(unwritable_count_, RedundancyLevel::kCritical,
                 "have fewer than two reachable replicas of their roots, so destage waits");
     add_problem(degraded_unit_count_, RedundancyLevel::kDegraded, "lack verified units");
@@ -198,6 +201,21 @@ class HealthAssessor {
   int degraded_root_count_ = 0;
   std::map<std::string, std::string> problems_;  // By node or drive.
 };
+
+void add_dropped_drives(const GroupTable& table, const FleetView& view, RedundancyReport& report) {
+  std::set<std::uint64_t> drive_ids;
+  for (const auto& [group_id, group] : table.get_groups()) {
+    drive_ids.insert(group.dropped_drive_ids().begin(), group.dropped_drive_ids().end());
+  }
+  for (const std::uint64_t drive_id : drive_ids | std::views::take(kMaxListedCount)) {
+    if (view.contains_drive(drive_id) && view.get_drive(drive_id).may_return()) {
+      report.warnings.push_back(fmt::format(
+          "drive {1:016x} of storage node {0} is down and was replaced, and reads of lost blocks "
+          "wait for it; return it, or run `twinblk drive remove {0} {1:016x}`",
+          view.get_drive(drive_id).record.node_name(), drive_id));
+    }
+  }
+}
 
 void add_load(const FleetView& view, RedundancyReport& report) {
   std::multimap<std::uint64_t, const DriveView*, std::greater<>> drives_by_percent;
@@ -289,6 +307,7 @@ RedundancyReport assess_groups(const GroupTable& table, const FleetView& view,
   }
   assessor.describe_problems(report);
   add_load(view, report);
+  add_dropped_drives(table, view, report);
   const ErasureCode code = table.get_usual_code();
   report.load.data_fraction = static_cast<double>(code.data_count) / code.get_unit_count();
   report.warnings.resize(std::min(report.warnings.size(), 2 * kMaxListedCount));

@@ -43,6 +43,9 @@ def test_other_image_format_and_reserved_names_are_refused(
     run_program("qemu-img", "create", "-f", "vmdk", image, "1M")
     assert "VMDK" in shared_cluster.run(
         "volume", "import", "refused", image, "--iops", 1000, expected_exit_code=2).stderr
+    run_program("qemu-img", "create", "-f", "vpc", "-o", "subformat=fixed", image, "1M")
+    assert "VHD" in shared_cluster.run(
+        "volume", "import", "refused", image, "--iops", 1000, expected_exit_code=2).stderr
     image.write_bytes(bytes(MIB))
     staging_name = "incomplete-" + 32 * "0"
     assert "unfinished restore" in get_import_error(shared_cluster, image, staging_name)
@@ -61,7 +64,11 @@ def test_backup_to_an_absent_share_fails(volume: Volume, scratch_directory: Path
     assert not share.exists()
     share.mkdir()
     assert "no repository" in repository.get_error("create", name, "--no-create")
-    repository.run_json("create", name)
+    for path in [share, share / "site1"]:
+        assert "mount point" in Repository(
+            volume.cluster, scratch_directory, f"file://{path}").get_error("create", name)
+    assert not any(share.iterdir())
+    repository.run_json("create", name, "--create")
 
     # The command has opened the repository once it waits for `config`.
     config_path = share / "site1/config"
