@@ -7,11 +7,17 @@ log, and a new volume got the id of a lost one.
 
 A shard registers with the epochs in its log, or the highest volume id of its roots. etcd allocates both before any
 device gets them, so a higher one shows a rollback. It has no signature, so one such node is refused and two stop the
-managers. A log has two copies and a root three. The restore then refuses each volume whose log is newer than its record.
+managers. A log has two copies and a root three. If etcd has every journal's position nevertheless, the restore refuses every volume.
+
+**Wrong guess.** At first it refused only the volumes with a newer log, since the rolled-back replicas agreed with etcd. An
+independent tester (a model) then got a grown volume with its old size, with `restore_trusts_rolled_back_state.py`.
 
 **Cost.** A registration has about 15 bytes more for each volume in the log.
 
 ## What remains
+
+**Not fixed, although possible.** If the only evidence is a root with a later epoch or size, and its log is destaged, the
+rollback is not detected. The storage nodes would have to register with the epoch of each root.
 
 A command that changes no device leaves no evidence. In both runs etcd and all state directories are copied, and later
 every machine stops and gets those copies back. In the first, `volume update` succeeded in between; in the second,

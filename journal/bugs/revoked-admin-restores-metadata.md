@@ -6,7 +6,8 @@ Two independent testers (models) found these: `revoked_admin_restores_metadata.p
 | Symptom | Cause | Fix |
 |---|---|---|
 | A revoked administrator restored the metadata through a manager that was down during the revocation | The call was checked against that manager's stored list | While etcd needs a restore, shard 0 of each node sends the newer of its stored list and its replica's, with each report and after each refused request. The restore checks its callers before it writes a plan, and drops the backup of a revoked one |
-| A refusal reinstated every name that was revoked since the backup | The backup's record got a new revision, and replaced the nodes' lists | A refusal adds the newest list that the manager or a node has |
+| A refusal reinstated every name that was revoked since the backup | The backup's record got a new revision, and replaced the nodes' lists | A restore adds the newest list that the manager or a node has |
+| After that fix, a lift dropped a name that was revoked during the refusal, if etcd was lost again (`lift_drops_revocation_of_refusal.py`) | The command's mark was lost with etcd | The names of a list that follows an open refusal are marked again |
 | A restarted node served with its stored list until its first poll | The poll ran beside the start | The response to its registration has the list |
 
 **Wrong guess.** The list seemed to need a manager's signature, since one node could lock out every administrator. But a

@@ -327,7 +327,8 @@ Result<RestorePlan> MetadataRestorer::make_plan(const Command& command,
                        .undrained_nodes = sources.list_undrained_nodes(*source),
                        .discarded = sources.list_discarded_records(*source),
                        .abandons_refusals = command.abandons_refusals,
-                       .known_revocations = revocations_->get_record()});
+                       .known_revocations = revocations_->get_record(),
+                       .lost_object = generation.lost_object()});
 }
 
 Result<FormerPlans> MetadataRestorer::make_former_plans(const Command& command,

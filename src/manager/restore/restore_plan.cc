@@ -57,8 +57,8 @@ class RestorePlanner {
     advance_volumes();
     if (!general_cause_.empty()) {
       refuse_exports(plan_.values);
-      add_known_revocations();
     }
+    add_known_revocations();
     advance_volume_ids();
     advance_group_table();
     plan_.is_source_verified = general_cause_.empty();
@@ -625,7 +625,13 @@ class RestorePlanner {
     }
   }
 
+  // If a device shows a change that no journal knows of, the journals are rolled back too, and
+  // prove nothing about any volume.
   void compare_log_epochs() {
+    const bool are_journals_silent = general_cause_.empty() && is_etcd_intact();
+    if (are_journals_silent && !input_.lost_object.empty()) {
+      general_cause_ = fmt::format("no state directory knows of {}", input_.lost_object);
+    }
     for (const auto& [shard, report] : input_.reports) {
       for (const auto& [volume_id, epoch] : report.log_epochs()) {
         const std::string key = make_volume_key(volume_id);
@@ -634,6 +640,10 @@ class RestorePlanner {
           causes_[key] =
               fmt::format("{} has writes of epoch {}, but the newest record has epoch {}",
                           shard.first, epoch, volume->epoch());
+          if (are_journals_silent && !is_unverified(*volume)) {
+            general_cause_ = fmt::format("no state directory knows of the log of volume {} on {}",
+                                         volume->name(), shard.first);
+          }
         }
       }
     }
@@ -662,7 +672,14 @@ class RestorePlanner {
     }
     auto record = find_record<proto::RevocationRecord>(plan_.values, kRevocationsKey)
                       .value_or(proto::RevocationRecord());
+    // Any name may stem from a command whose mark is lost, so no lift may drop it.
+    const bool follows_refusal =
+        !input_.refusals.empty() &&
+        get_revision_generation(known.revision()) > input_.refusals.front().min_generation();
     for (const proto::RevocationRecord::Entry& entry : known.entries()) {
+      if (follows_refusal) {
+        plan_.values[make_revocation_update_key(entry.name())] = std::to_string(known.revision());
+      }
       add_revocation(record, entry.name(), entry.is_only_removed());
     }
     store_record(plan_.values, kRevocationsKey, std::move(record));

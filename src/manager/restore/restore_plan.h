@@ -33,6 +33,7 @@ struct RestoreInput {
   DiscardedRecords discarded;
   bool abandons_refusals = false;             // Those of `refusals` that the plan does not lift.
   proto::RevocationRecord known_revocations;  // The newest that the manager or a node has stored.
+  std::string lost_object;                    // As in proto::GenerationRecord.
 };
 
 struct RestorePlan {

@@ -183,9 +183,13 @@ Future<Result<NamedVolume>> create_target(Operation& operation,
                                           const admin::v1::SalvageVolumeRequest& request,
                                           const proto::VolumeRecord& source,
                                           const SourceState& state, const SalvagedLog& log) {
+  // A restored record may precede a growth. The root of an earlier release has no size.
+  proto::VolumeRecord grown_source = source;
+  grown_source.set_size_bytes(
+      std::max(source.size_bytes(), state.root ? state.root->size_bytes() : 0));
   Future<Result<std::uint64_t>> size_query =
-      state.needs_full_copy ? find_full_copy_size(source, state.stripes.get(), log)
-                            : find_salvage_size(operation.context, source, *state.root);
+      state.needs_full_copy ? find_full_copy_size(grown_source, state.stripes.get(), log)
+                            : find_salvage_size(operation.context, grown_source, *state.root);
   const Result<std::uint64_t> size_bytes = co_await size_query;
   CO_RETURN_IF_ERROR(size_bytes);
   NamedVolume target;

@@ -43,9 +43,7 @@ Future<Result<std::uint64_t>> find_salvage_size(ManagerContext& context, proto::
   if (!is_unverified(source)) {
     co_return source.size_bytes();
   }
-  // The root of an earlier release has no size.
-  const std::uint64_t size_bytes = std::max(source.size_bytes(), root.size_bytes());
-  const std::uint64_t recorded_end = divide_rounding_up(size_bytes, kBlockSize);
+  const std::uint64_t recorded_end = divide_rounding_up(source.size_bytes(), kBlockSize);
   Result<std::uint64_t> data_end = co_await find_own_data_end(context, source, root, recorded_end);
   CO_RETURN_IF_ERROR(data_end);
   if (const proto::LegacyLayer& layer = root.legacy_layer(); layer.block_count() > *data_end) {
@@ -56,7 +54,7 @@ Future<Result<std::uint64_t>> find_salvage_size(ManagerContext& context, proto::
     CO_RETURN_IF_ERROR(allocated);
     *data_end = allocated->empty() ? *data_end : allocated->back().get_end();
   }
-  co_return *data_end > recorded_end ? *data_end* kBlockSize : size_bytes;
+  co_return *data_end > recorded_end ? *data_end* kBlockSize : source.size_bytes();
 }
 
 Future<Result<std::uint64_t>> find_full_copy_size(proto::VolumeRecord source,

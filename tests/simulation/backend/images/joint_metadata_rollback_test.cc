@@ -36,6 +36,7 @@ class JointMetadataRollbackTest : public JournalLossFixture {
 
 TEST_F(JointMetadataRollbackTest, LogOfALaterAttachmentShowsIt) {
   start_cluster();
+  create_volume("other");
   apply_command(&Manager::destage_volume, "source");
   apply_command(&Manager::detach_volume, "source");
   copy_metadata();
@@ -43,7 +44,7 @@ TEST_F(JointMetadataRollbackTest, LogOfALaterAttachmentShowsIt) {
   write_blocks("source", {0, 8}, 2);
   roll_back_metadata();
   ASSERT_TRUE(is_restore_needed());
-  EXPECT_EQ(restore_backup(), 1);
+  EXPECT_EQ(restore_backup(), 2);
   EXPECT_FALSE(is_restore_needed());
   EXPECT_THAT(simulator.run_until_ready(cluster->get_status())->warnings(), testing::IsEmpty());
 }
@@ -54,8 +55,11 @@ TEST_F(JointMetadataRollbackTest, RootOfALaterVolumeShowsIt) {
   const std::uint64_t lost_id = create_volume("lost");
   roll_back_metadata();
   ASSERT_TRUE(is_restore_needed());
-  EXPECT_EQ(restore_backup(), 0);
+  EXPECT_EQ(restore_backup(), 1);
   EXPECT_GT(create_volume("new"), lost_id);
+  ASSERT_NO_FATAL_FAILURE(lift_refusal());
+  EXPECT_EQ(apply_command(&Manager::show_volume, "lost").id(), lost_id);
+  attach_volume("source", "host0");
   EXPECT_EQ(read_blocks("source", {0, 256}), 1);
 }
 

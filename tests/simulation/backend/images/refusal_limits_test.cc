@@ -81,6 +81,27 @@ TEST_F(RefusalLimitsTest, LiftKeepsTheLatestCommandForEachRevokedName) {
               testing::ElementsAre("kept", "revoked-again", "revoked-before", "revoked-during"));
 }
 
+TEST_F(RefusalLimitsTest, LiftKeepsARevocationThatOnlyTheManagersKnow) {
+  start_cluster();
+  set_revoked("kept", true);
+  take_backup();
+  ASSERT_NO_FATAL_FAILURE(refuse_volumes());
+  set_revoked("revoked-during", true);
+  simulator.run_for(3s);
+  // The storage nodes get their former journals back, and nothing else has the refusal's records.
+  for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+    cluster->crash_node(*node, CrashMode::kProcessKill);
+    std::ranges::swap_ranges(node->journals, absent_journals[node->name]);
+  }
+  erase_etcd();
+  for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+    cluster->start_node(*node);
+  }
+  simulator.run_for(5s);
+  restore_backup();
+  EXPECT_THAT(list_revoked_names(), testing::ElementsAre("kept", "revoked-during"));
+}
+
 TEST_F(RefusalLimitsTest, LiftKeepsTheLatestCommandForEachDrive) {
   using Request = api::UpdateDriveRequest;
   options.stripes.drives_per_shard = 3;
