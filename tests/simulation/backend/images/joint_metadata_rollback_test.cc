@@ -36,6 +36,7 @@ class JointMetadataRollbackTest : public JournalLossFixture {
 
 TEST_F(JointMetadataRollbackTest, LogOfALaterAttachmentShowsIt) {
   start_cluster();
+  create_volume("other");
   apply_command(&Manager::destage_volume, "source");
   apply_command(&Manager::detach_volume, "source");
   copy_metadata();
@@ -43,7 +44,7 @@ TEST_F(JointMetadataRollbackTest, LogOfALaterAttachmentShowsIt) {
   write_blocks("source", {0, 8}, 2);
   roll_back_metadata();
   ASSERT_TRUE(is_restore_needed());
-  EXPECT_EQ(restore_backup(), 1);
+  EXPECT_EQ(restore_backup(), 2);
   EXPECT_FALSE(is_restore_needed());
   EXPECT_THAT(simulator.run_until_ready(cluster->get_status())->warnings(), testing::IsEmpty());
 }
@@ -54,12 +55,15 @@ TEST_F(JointMetadataRollbackTest, RootOfALaterVolumeShowsIt) {
   const std::uint64_t lost_id = create_volume("lost");
   roll_back_metadata();
   ASSERT_TRUE(is_restore_needed());
-  EXPECT_EQ(restore_backup(), 0);
+  EXPECT_EQ(restore_backup(), 1);
   EXPECT_GT(create_volume("new"), lost_id);
+  ASSERT_NO_FATAL_FAILURE(lift_refusal());
+  EXPECT_EQ(apply_command(&Manager::show_volume, "lost").id(), lost_id);
+  attach_volume("source", "host0");
   EXPECT_EQ(read_blocks("source", {0, 256}), 1);
 }
 
-TEST_F(JointMetadataRollbackTest, DestagedWriteOfALaterAttachmentIsRead) {
+TEST_F(JointMetadataRollbackTest, DestagedWriteOfALaterAttachmentRefusesTheVolume) {
   start_cluster();
   apply_command(&Manager::destage_volume, "source");
   apply_command(&Manager::detach_volume, "source");
@@ -70,9 +74,7 @@ TEST_F(JointMetadataRollbackTest, DestagedWriteOfALaterAttachmentIsRead) {
   apply_command(&Manager::detach_volume, "source");
   simulator.run_for(10s);
   roll_back_metadata();
-  if (!is_restore_needed() && try_attach_volume("source", "host0").is_ok()) {
-    EXPECT_EQ(read_blocks("source", {0, 8}), 2);
-  }
+  EXPECT_EQ(try_attach_volume("source", "host0").get_code(), ErrorCode::kRefused);
 }
 
 TEST_F(JointMetadataRollbackTest, CommandThatChangedNoDeviceIsKept) {
