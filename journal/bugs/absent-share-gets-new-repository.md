@@ -25,4 +25,6 @@ The repository's parent directory must exist.
 
 The fix missed the usual case: the mount point stays as an empty directory, as the repository's path or its parent. A first backup
 now refuses an empty directory on which nothing is mounted, unless it has `--create`. The same test covers both paths, and failed
-before. A mount point that has other files cannot be told from a local directory, so `--no-create` remains.
+before. A mount point that has other files, with its share absent, has the same bytes as a local directory that is to get its first
+backup. One needs an error and the other a repository, so `--no-create` remains. The script's share is a plain directory, so its first
+backup now needs `--create`.

@@ -16,4 +16,6 @@ frontend that may be reconnecting after a restart of the host is not refused, be
 the first is connected, where it waited.
 
 **Limit.** A restore from a file is no destination of an open migration. If host and holder ended while a running guest was being
-saved, such a QEMU resumes it without its disk. libvirt pauses a guest before it saves it.
+saved, such a QEMU resumes it without its disk. `OldFrontendDoesNotResumeASavedGuestWithoutAConfirmedStop` is the expected
+failure. Until the rings' addresses arrive, its messages equal those of a boot, and after them it awaits no reply, so only refusing
+every such QEMU would prevent it.

@@ -15,5 +15,8 @@ Confirming the backups of earlier releases afterwards: their programs delete no 
 **Tests.** `RemovedManifestIsDamageUntilItReturns`, `BackupWithoutItsManifestIsReplacedOrDeleted` and
 `VerificationNamesEachChangedTruncatedOrExchangedObject`, which no longer skips the roster. All failed before.
 
+**Limit.** The backups of earlier releases have no such object: `RemovedManifestOfAnEarlierReleaseIsDamage` is an expected failure.
+`backup create --full` replaces one while its snapshot exists.
+
 **Cost.** One more object for each backup, and one more listing for each listing of the manifests. A new backup that the program of
 4020294 deletes is listed as damaged until it is deleted again.

@@ -1,4 +1,5 @@
 #include "backup/repository_fixture.h"
+#include "support/checkers/targets/target_check.h"
 
 namespace twinblk::backup {
 namespace {
@@ -138,6 +139,19 @@ TEST_F(RepositoryTest, RemovedManifestIsDamageUntilItReturns) {
   EXPECT_THAT(delete_numbered_backup(1).get_message(), HasSubstr(key));
   store_.objects.insert(std::move(manifest));
   EXPECT_THAT(check_complete_backups(), testing::ElementsAre("vm@0"));
+}
+
+TEST_F(RepositoryTest, RemovedManifestOfAnEarlierReleaseIsDamage) {
+  reset_repository();
+  ASSERT_TRUE(create_numbered_backup(1).is_ok());
+  store_.objects.erase(repository_.find_backup("vm@0")->make_key(kConfirmedDirectory));
+  for (const char* name : {"vm@0", "vm@1"}) {
+    store_.objects.erase(repository_.find_backup(name)->make_key(kCompleteDirectory));
+  }
+  const std::size_t problem_count =
+      verify_backups(repository_, "", ignore_progress)->problems.size();
+  expect_at_least("reported_manifest_count", static_cast<double>(problem_count), 2,
+                  ExpectedFailure{.regression_limit = 1});
 }
 
 TEST_F(RepositoryTest, BackupWithoutItsManifestIsReplacedOrDeleted) {

@@ -91,6 +91,8 @@ TEST_F(MigrationTest, ProblemNamesTheCommandThatServesAReaderWhoseOtherHostIsDea
   Future<Result<int>> read = get_guest(*destination).read_block(0);
   simulator->run_for(10s);
   EXPECT_THAT(show_volume().problem(), HasSubstr("--commit"));
+  expect_at_most("waiting_read_count", read.is_ready() ? 0 : 1, 0,
+                 ExpectedFailure{.regression_limit = 1});
   ASSERT_OK(commit_migration());
   EXPECT_EQ(*run_operation(std::move(read)), 1);
 }
