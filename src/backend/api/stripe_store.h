@@ -63,7 +63,8 @@ enum class UnitState : std::uint8_t { kIntact, kMissing, kDamaged, kUnreachable 
 
 struct StripeHealth {
   ErasureCode code;
-  std::vector<UnitState> units;  // By unit index.
+  std::vector<UnitState> units;    // By unit index.
+  bool has_dropped_drive = false;  // A former member is down, and may have a unit.
 };
 
 struct ListedStripe {

@@ -184,7 +184,8 @@ Future<Result<StripeHealth>> VolumeStore::verify_stripe(StripePointer stripe) {
   for (const UnitLocation& member : group->members) {
     calls.push_back(verify_unit(client_, stripe.id, member));
   }
-  StripeHealth health{group->code, std::vector(group->code.get_unit_count(), UnitState::kMissing)};
+  StripeHealth health{group->code, std::vector(group->code.get_unit_count(), UnitState::kMissing),
+                      group->has_dropped_drive};
   for (std::size_t index = 0; index < calls.size(); ++index) {
     const UnitState state = co_await calls[index];
     // Of an index's two members, the one that may be more useful counts.

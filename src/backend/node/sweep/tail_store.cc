@@ -23,6 +23,13 @@ struct CallProgress {
   Condition changed;
 };
 
+// The stripe was usually deleted, and a wait for that drive would delay the other volumes.
+Status make_dropped_drive_error(const StripePointer& stripe) {
+  return make_error(ErrorCode::kTimeout,
+                    "only a dropped drive of group_id={:x} may have stripe_id={}", stripe.group_id,
+                    stripe.id);
+}
+
 Future<> record_call(Future<Result<Buffer>> call, CallProgress& progress) {
   Result<Buffer> pages = co_await call;
   const ErrorCode code = pages.get_status().get_code();
@@ -74,7 +81,15 @@ Future<Result<Buffer>> TailStore::read_run(StripePointer stripe, PageRun run, Tr
     co_await context_.loop.sleep_for(backoff.take_delay());
   }
   std::vector<PageRun> runs{std::move(run)};
-  Result<std::vector<Buffer>> pages = co_await store_->read_pages(stripe, runs, traffic);
+  const Result<UnitGroup> group = load_unit_group(context_.groups, stripe.group_id);
+  Future<> missing_unit =
+      group.is_ok() && group->has_dropped_drive ? store_->wait_for_missing_unit() : Future<>();
+  Future<Result<std::vector<Buffer>>> read = store_->read_pages(stripe, runs, traffic);
+  co_await wait_for_any(read, missing_unit);
+  if (!read.is_ready()) {
+    co_return make_dropped_drive_error(stripe);
+  }
+  Result<std::vector<Buffer>> pages = read.take_value();
   CO_RETURN_IF_ERROR(pages);
   co_return std::move(pages->front());
 }
@@ -98,7 +113,10 @@ Future<Result<Buffer>> TailStore::call_members(UnitGroup group, StripePointer st
   if (progress.result) {
     co_return *std::move(progress.result);
   }
-  bool is_missing = progress.missing_count == members.size() && !group.has_dropped_drive;
+  bool is_missing = progress.missing_count == members.size();
+  if (is_missing && group.has_dropped_drive) {
+    co_return make_dropped_drive_error(stripe);
+  }
   if (is_missing) {
     // The units may have moved, which their former drives know.
     const Status status = co_await context_.groups.read_groups_from(members.front().drive_id);

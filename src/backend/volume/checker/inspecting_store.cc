@@ -15,6 +15,14 @@ Status evaluate_health(const StripeId& id, const StripeHealth& health, StripeFin
   finding.damaged_unit_count = count_units(UnitState::kDamaged);
   finding.unreachable_unit_count = count_units(UnitState::kUnreachable);
   const std::uint32_t intact_count = count_units(UnitState::kIntact);
+  if (intact_count < health.code.data_count && health.has_dropped_drive) {
+    finding.record_error(make_error(
+        ErrorCode::kUnavailable,
+        "stripe={} has intact_unit_count={} and needs {}; a replaced drive that is down may have "
+        "more, see `twinblk status`",
+        id, intact_count, health.code.data_count));
+    return finding.error;
+  }
   const bool is_lost = health.units.size() - finding.missing_unit_count < health.code.data_count;
   const bool may_block =
       intact_count < health.code.data_count && finding.unreachable_unit_count > 0;
@@ -53,9 +61,22 @@ Future<Status> InspectingStore::inspect_stripe(StripePointer stripe) {
 Future<Result<std::vector<Buffer>>> InspectingStore::read_pages(StripePointer stripe,
                                                                 std::vector<PageRun> runs,
                                                                 Traffic traffic) {
-  const Status status = co_await inspect_stripe(stripe);
+  Status status = co_await inspect_stripe(stripe);
   CO_RETURN_IF_ERROR(status);
-  co_return co_await store_.read_pages(stripe, std::move(runs), traffic);
+  Future<Result<std::vector<Buffer>>> read = store_.read_pages(stripe, std::move(runs), traffic);
+  while (true) {
+    Future<> missing_unit = store_.wait_for_missing_unit();
+    co_await wait_for_any(read, missing_unit);
+    if (read.is_ready()) {
+      co_return read.take_value();
+    }
+    // Its writer may have deleted the stripe since the inspection.
+    inspections_.erase(stripe.id);
+    status = co_await inspect_stripe(stripe);
+    if (!read.is_ready()) {
+      CO_RETURN_IF_ERROR(status);
+    }
+  }
 }
 
 Future<Result<StoredStripe>> InspectingStore::write_stripe(StripeId /*id*/,

@@ -92,6 +92,41 @@ TEST_F(UnlistedMemberTest, ReadFailsOnceTheOnlyHolderIsRemovedOrEmptied) {
   }
 }
 
+TEST_F(UnlistedMemberTest, CheckReportsTheStripesOfADroppedDriveWithoutWaiting) {
+  start_three_servers();
+  write_blocks({0, 1}, 7);
+  cluster_->stop_server(get_server(0));
+  cluster_->add_server(/*rack_index=*/0);
+  ASSERT_TRUE(poll_until([&] { return count_groups(0) == 0; }, 60s));
+  for (const std::size_t index : {1U, 2U, 3U}) {
+    corrupt_stamp(index, 7);
+  }
+  const Status status = check_test_volume(*cluster_, record_);
+  EXPECT_FALSE(status.is_ok());
+  EXPECT_NE(status.get_code(), ErrorCode::kTimeout);
+  EXPECT_THAT(std::string(status.get_message()), HasSubstr("a replaced drive that is down"));
+}
+
+Future<> overwrite_blocks(EventLoop& loop, TestHolder& holder) {
+  for (std::uint64_t stamp = 2;; ++stamp) {
+    Future<Status> write = holder.commit_extents({make_extent({stamp % 8 * 32, 32}, stamp)});
+    std::ignore = co_await write;
+    co_await loop.sleep_for(1ms);
+  }
+}
+
+// The holder deletes stripes before and after the check has inspected them.
+TEST_F(UnlistedMemberTest, CheckOfABusyVolumeDoesNotWaitForADroppedDrive) {
+  start_cluster({.server_count = 4});
+  write_blocks({0, 256}, 1);
+  cluster_->stop_server(get_server(3));
+  ASSERT_TRUE(poll_until([&] { return count_groups(3) == 0; }, 60s));
+  const Future<> writes = overwrite_blocks(host_->loop, *holder_);
+  for (int count = 0; count < 30; ++count) {
+    ASSERT_NE(check_test_volume(*cluster_, record_).get_code(), ErrorCode::kTimeout) << count;
+  }
+}
+
 // B2.
 TEST_F(UnlistedMemberTest, MemberThatSeesTooFewUnitsToRebuildItsOwnIsNotCaughtUp) {
   start_cluster({.server_count = 6, .controller = {.replacement_delay = 1h}});
