@@ -50,7 +50,7 @@ Future<Result<StoredStripe>> recover_stripe_pointer(StripeClientContext& client,
   const ErasureCode code = group->code;
   const std::uint32_t row_count = code.get_unit_page_count(stripe.page_count);
   const std::uint32_t last_unit_index = (stripe.page_count - 1) / row_count;
-  std::ranges::stable_partition(group->members, [=](const UnitLocation& member) {
+  std::ranges::partition(group->members, [=](const UnitLocation& member) {
     return member.unit_index == last_unit_index;
   });
   std::vector<SourceUnit> sources;

@@ -31,7 +31,7 @@ bool is_denial(const Status& status) {
          status.get_code() == ErrorCode::kPermissionDenied;
 }
 
-// A layer without its root has lost all its blocks, but the layers above may hide them.
+// A parent without its root or its map has lost all its blocks, but the layers above may hide them.
 Future<Result<Extents>> add_damaged_lower_layer(Extents upper, BlockRange range, LowerLayer layer,
                                                 ReadPayer payer) {
   Future<Result<Extents>> query = add_lower_layer(std::move(upper), range, layer, payer);
@@ -46,7 +46,8 @@ Future<Result<WrittenRanges>> add_damaged_lower_layer(WrittenRanges upper, Block
                                                       LowerLayer layer, ReadPayer payer) {
   Future<Result<WrittenRanges>> query = add_lower_layer(upper, range, layer, payer);
   Result<WrittenRanges> written = co_await query;
-  if (written.get_status().get_code() != ErrorCode::kRefused) {
+  if (const ErrorCode code = written.get_status().get_code();
+      code != ErrorCode::kRefused && code != ErrorCode::kCorruption) {
     co_return std::move(written);
   }
   const Ranges inherited(1, range.intersect({0, layer.block_count}));
@@ -280,7 +281,9 @@ class SnapshotLayers final : public PayerVolume {
     for (const LowerLayer& layer : lower_layers) {
       if (value.is_ok() && layer.volume) {
         Future<Result<Value>> query =
-            add_damaged_lower_layer(*std::move(value), range, layer, payer);
+            &layer == &lower_layers.front()
+                ? add_lower_layer(*std::move(value), range, layer, payer)
+                : add_damaged_lower_layer(*std::move(value), range, layer, payer);
         value = co_await query;
       }
     }

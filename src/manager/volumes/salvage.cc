@@ -119,6 +119,11 @@ Future<Status> destage_intact_log(Operation& operation, const proto::VolumeRecor
   if (!*has_lost_blocks && root.has_parent()) {
     const auto parent = open_snapshot(operation.context, decode_snapshot_address(root.parent()));
     has_lost_blocks = co_await parent->check_for_lost_blocks();
+    // An ancestor has lost its map or its root.
+    if (const ErrorCode code = has_lost_blocks.get_status().get_code();
+        code == ErrorCode::kCorruption || code == ErrorCode::kRefused) {
+      has_lost_blocks = true;
+    }
     CO_RETURN_IF_ERROR(has_lost_blocks);
   }
   // Nothing records a page that is corrupt beyond its code.

@@ -344,6 +344,26 @@ TEST_F(LostMetadataSalvageTest, CopyHasTheCodedStripesOfADestroyedRoot) {
   EXPECT_EQ(read_blocks("copy", {3000, 1}), 3);
 }
 
+TEST_F(LostMetadataSalvageTest, CloneOfALostCheckpointIsSalvagedAndFlattened) {
+  start_cluster({0, 64}, kMiB);
+  create_image("base");
+  attach_new_clone("clone", "base");
+  write_blocks("clone", {10, 4}, 2);
+  apply_command(&Manager::detach_volume, "source");
+  simulator.run_for(10s);
+  corrupt_pages(read_source_root().checkpoint().last_page_checksum());
+  restart_cluster([] {});
+  simulator.run_for(10s);
+  auto request = make_request<admin::v1::SalvageVolumeRequest>("clone");
+  request.set_target_name("copy");
+  ASSERT_OK(get_status(run_command(&Manager::salvage_volume, request)));
+  EXPECT_TRUE(apply_command(&Manager::check_volume, "copy").is_consistent());
+  ASSERT_OK(get_status(run_command(&Manager::flatten_volume,
+                                   make_request<admin::v1::FlattenVolumeRequest>("copy"))));
+  attach_volume("copy", "host1");
+  EXPECT_EQ(read_blocks("copy", {10, 4}), 2);
+}
+
 class CloneSalvageTest : public LostMetadataSalvageTest {
  protected:
   // "source" becomes a clone whose root shares no node with that of its image.
