@@ -12,12 +12,14 @@ managers. A log has two copies and a root three. If etcd has every journal's pos
 **Wrong guess.** At first it refused only the volumes with a newer log, since the rolled-back replicas agreed with etcd. An
 independent tester (a model) then got a grown volume with its old size, with `restore_trusts_rolled_back_state.py`.
 
+A lease holder also refuses a volume whose root has a larger size than its record, until `volume update` gives it that size.
+
 **Cost.** A registration has about 15 bytes more for each volume in the log.
 
 ## What remains
 
-**Not fixed, although possible.** If the only evidence is a root with a later epoch or size, and its log is destaged, the
-rollback is not detected. The storage nodes would have to register with the epoch of each root.
+**Not fixed, although possible.** If the only evidence is a root's later epoch or snapshot, the managers do not stop. The storage
+nodes would have to register with each root's state. A volume whose root is ahead of its log is refused by itself.
 
 A command that changes no device leaves no evidence. In both runs etcd and all state directories are copied, and later
 every machine stops and gets those copies back. In the first, `volume update` succeeded in between; in the second,

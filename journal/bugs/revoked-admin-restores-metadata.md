@@ -16,7 +16,8 @@ restore already takes every key from one node's replica, and the lists count onl
 A check once a second, as for other calls, was rejected: a report can arrive just before the plan is written.
 
 **Cost.** Up to 700 kB in each of those requests, at the limit of 10,000 names. A name that was reinstated since the
-backup stays revoked until the lift. If every node that knows of a revocation is silent, `--lost-node` gives it up.
+backup stays revoked until the lift, and for good if etcd is lost again before it. A lift drops a name that a manager of an
+earlier release revoked during a refusal of this one. If every node that knows of a revocation is silent, `--lost-node` gives it up.
 
 **Tests.** `test_manager_that_missed_a_revocation_refuses_the_name_on_an_emptied_etcd`,
 `test_refusal_keeps_a_revocation_that_one_node_has_stored` and

@@ -32,6 +32,7 @@ struct RootState {
   std::uint32_t key_id = 0;                 // Of new writes.
   bool is_space_exhausted = false;          // See StorePolicy::is_exhausted.
   Status map_status;  // kRefused while the map cannot be loaded. Reads fail, and commits wait.
+  std::uint64_t size_bytes = 0;  // As in proto::Root.
   bool has_lost_blocks = false;  // See proto::Root.
 };
 

@@ -201,6 +201,7 @@ class HeldVolume final : public CommittingVolume {
     }
     const proto::Root& root = volume_->get_root();
     state.key_id = root.key_id();
+    state.size_bytes = root.size_bytes();
     state.has_lost_blocks = root.has_lost_blocks();
     if (const Status status = volume_->get_map_status(); !status.is_ok()) {
       state.map_status = Status(ErrorCode::kRefused, std::string(status.get_message()));

@@ -100,6 +100,17 @@ Future<Status> RootAcquisition::align_index(DirtyIndex& index) {
                    scope_.metadata.get_record().name(), index.get_committed_sequence(), required);
     co_return refusal_;
   }
+  // No volume shrinks, so etcd has lost a growth.
+  if (const proto::VolumeRecord& record = scope_.metadata.get_record();
+      record.size_bytes() < root.size_bytes) {
+    refusal_ =
+        make_error(ErrorCode::kRefused,
+                   "volume {0} is refused because its record has size_bytes={1}, below "
+                   "size_bytes={2} of its root, so etcd was rolled back. To serve it, run `twinblk "
+                   "volume update {0} --size {2}`",
+                   record.name(), record.size_bytes(), root.size_bytes);
+    co_return refusal_;
+  }
   scope_.metadata.raise_root_anchor(root.version);
   while (index.get_destaged_sequence() < root.destaged_sequence) {
     COUNT_PROBE("host.record_found_in_root");

@@ -29,7 +29,8 @@ class RootAcquisition {
   // the attempt, which concurrent calls share. The result includes the record's revert.
   Future<Result<RootState>> acquire_root(Sequence trim_sequence);
   // Requires that acquire_root() has succeeded. Marks the records that the root contains as
-  // destaged, or fails with kRefused if the log ends before the root's acknowledged sequence.
+  // destaged, or fails with kRefused if the log ends before the root's acknowledged sequence, or
+  // the record's size is below the root's.
   Future<Status> align_index(DirtyIndex& index);
   // The error of the last completed call, if that was refused.
   const Status& get_refusal() const { return refusal_; }

@@ -77,6 +77,25 @@ TEST_F(JointMetadataRollbackTest, DestagedWriteOfALaterAttachmentRefusesTheVolum
   EXPECT_EQ(try_attach_volume("source", "host0").get_code(), ErrorCode::kRefused);
 }
 
+TEST_F(JointMetadataRollbackTest, GrownVolumeIsRefusedUntilItHasItsSizeAgain) {
+  start_cluster();
+  copy_metadata();
+  auto growth = make_request<admin::v1::UpdateVolumeRequest>("source");
+  growth.set_size_bytes(32 * kMiB);
+  require_success(run_command(&Manager::update_volume, growth).get_status());
+  const BlockRange added_range{16 * kMiB / kBlockSize, 8};
+  write_blocks("source", added_range, 2);
+  apply_command(&Manager::destage_volume, "source");
+  roll_back_metadata();
+  ASSERT_THAT(apply_command(&Manager::show_volume, "source").problem(),
+              testing::HasSubstr("volume update source --size 33554432"));
+
+  require_success(run_command(&Manager::update_volume, growth).get_status());
+  simulator.run_for(10s);
+  attach_volume("source", "host0");
+  EXPECT_EQ(read_blocks("source", added_range), 2);
+}
+
 TEST_F(JointMetadataRollbackTest, CommandThatChangedNoDeviceIsKept) {
   start_cluster();
   copy_metadata();
