@@ -29,3 +29,7 @@ part: clients) found two more mistakes in the same decision. Both tests failed b
 |---|---|---|
 | `ended_mapping_hangs_during_later_migration` | The host took part in the migration with a later export. `ShowVolume` now reports `migration_nbd_uri` | `test_ended_mapping_fails_during_a_later_migration_from_its_host` |
 | `mapping_ends_at_host_restart` | A snapshot's URI, or one without a name, differed from the volume's and so counted as ended. The server asks for the snapshot's exports, and `map` refuses another name. A request still tries the socket after an end, so a wrong verdict does not last | `test_mapped_snapshot_waits_for_its_host_and_fails_after_its_detach` |
+
+The first version of that fix asked `ShowSnapshot`, and a tester (a model) of the fixes broke it: `mapped_snapshot_end_is_misjudged`.
+A renamed or deleted volume looked like an end, and another host's export like none. `ListSnapshots` now returns the ids of the exports
+with a name, from which the server computes their sockets' names. The same test covers the deletion and the other host, and failed before.

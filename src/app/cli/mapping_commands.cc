@@ -1,7 +1,9 @@
+#include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 
 #include "app/cli/admin_session.h"
 #include "app/cli/commands.h"
+#include "app/daemon/socket_export_factory.h"
 #include "app/mapping/export_file.h"
 #include "app/mapping/volume_mapping.h"
 #include "io/machine.h"
@@ -98,11 +100,16 @@ std::string get_export_name(const std::string& nbd_uri) {
 bool query_export_end(AdminClient& client, const MappingOptions& options) {
   if (const std::string name = get_export_name(options.nbd_uri);
       name.starts_with(options.name + "@")) {
-    ShowSnapshotRequest request;
-    request.set_name(name);
-    const auto snapshot = client.call<Snapshot>(request, kQueryTimeout);
-    return snapshot.is_ok() ? snapshot->attached_hosts().empty()
-                            : snapshot.get_status().get_code() == ErrorCode::kNotFound;
+    ListSnapshotsRequest request;
+    request.set_export_name(name);
+    request.set_page_size(1);  // An earlier release's manager lists snapshots instead.
+    const auto response = client.call<ListSnapshotsResponse>(request, kQueryTimeout);
+    // The file name of a snapshot's socket does not depend on its directory.
+    return response.is_ok() && response->has_exports() &&
+           std::ranges::none_of(response->exports().ids(), [&](std::uint64_t id) {
+             return absl::StrContains(options.nbd_uri,
+                                      make_socket_path("/", {name, fmt::format("{:x}", id)}));
+           });
   }
   const Result<Volume> volume = fetch_volume(client, options.name, kQueryTimeout);
   return volume.is_ok() ? has_export_ended(*volume, options.host, options.nbd_uri)

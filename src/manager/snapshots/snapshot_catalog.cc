@@ -9,6 +9,25 @@ namespace twinblk {
 
 namespace api = admin::v1;
 
+namespace {
+
+Result<api::ListSnapshotsResponse> list_export_ids(const ManagerContext& context,
+                                                   const std::string& export_name) {
+  api::ListSnapshotsResponse response;
+  api::ListSnapshotsResponse::Exports& exports = *response.mutable_exports();
+  for (const KeyValue& entry :
+       context.store.get_replica().list_entries(std::string(kSnapshotExportKeyPrefix))) {
+    if (entry.key.ends_with("/" + export_name)) {
+      const auto record = parse_record<proto::SnapshotExportRecord>(entry);
+      RETURN_IF_ERROR(record);
+      exports.add_ids(record->id());
+    }
+  }
+  return response;
+}
+
+}  // namespace
+
 Future<Result<api::ListSnapshotsResponse>> try_list_snapshots(
     Operation& operation, const api::ListSnapshotsRequest& request) {
   constexpr std::uint32_t kMaxPageSize = 1000;
@@ -19,6 +38,9 @@ Future<Result<api::ListSnapshotsResponse>> try_list_snapshots(
   ManagerContext& context = operation.context;
   const Status status = co_await context.cache.synchronize();
   CO_RETURN_IF_ERROR(status);
+  if (!request.export_name().empty()) {
+    co_return list_export_ids(context, request.export_name());
+  }
   const auto& names = context.cache.get_names();
   const std::string& selected_name = request.volume_name();
   if (!selected_name.empty() && !names.contains(selected_name)) {

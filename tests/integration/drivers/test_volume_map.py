@@ -187,6 +187,8 @@ def test_mapped_snapshot_waits_for_its_host_and_fails_after_its_detach(
             "map", "--nbd-uri", "nbd+unix:///" + uri[uri.index("?"):], expected_exit_code=2)
         device = mapping.run_command("map", "--nbd-uri", uri)
         read_command = ["dd", f"if={device}", "of=/dev/null", "iflag=direct", "count=1"]
+        cluster.run("snapshot", "attach", name, "--host", "host1")
+        mapping.volume.delete()
         cluster.kill_nodes(["host0"])
         with subprocess.Popen(read_command) as reader:
             with pytest.raises(subprocess.TimeoutExpired):
