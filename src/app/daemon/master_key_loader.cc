@@ -10,9 +10,9 @@
 #include <thread>
 #include <utility>
 
-#include "app/daemon/threads/detached_thread.h"
 #include "base/backoff.h"
 #include "io/atomic_file.h"
+#include "io/detached_thread.h"
 #include "io/file_descriptor.h"
 #include "io/http/http_client.h"
 #include "io/whole_file.h"

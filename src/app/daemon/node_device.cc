@@ -7,8 +7,8 @@
 #include <future>
 
 #include "app/daemon/process_restart.h"
-#include "app/daemon/threads/detached_thread.h"
 #include "base/checksum.h"
+#include "io/detached_thread.h"
 #include "io/device/startup_device.h"
 #include "io/file_descriptor.h"
 #include "io/whole_file.h"

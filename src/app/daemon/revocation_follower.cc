@@ -5,7 +5,7 @@
 #include <atomic>
 #include <mutex>
 
-#include "app/daemon/threads/detached_thread.h"
+#include "io/detached_thread.h"
 #include "io/tls/peer_revocations.h"
 #include "io/whole_file.h"
 #include "metadata/manager_client.h"

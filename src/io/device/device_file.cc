@@ -238,6 +238,7 @@ Result<DeviceFile> DeviceFile::open(const DeviceFileOptions& options) {
   state->is_memory_backed = *is_memory_backed;
   std::error_code ignored_error;
   const bool is_regular_file = std::filesystem::is_regular_file(options.path, ignored_error);
+  state->is_block_device = std::filesystem::is_block_file(options.path, ignored_error);
   state->is_sparse = is_regular_file && options.allocation == FileAllocation::kSparse;
   state->has_blocking_file_system = is_regular_file && !state->is_memory_backed;
   state->is_inline = state->is_memory_backed && !(options.should_map_tmpfs && is_uring_forced());

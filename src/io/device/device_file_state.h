@@ -16,6 +16,7 @@ struct DeviceFile::State {
   FileDescriptor descriptor;
   std::uint64_t size_bytes = 0;
   bool is_memory_backed = false;
+  bool is_block_device = false;
   bool is_inline = false;  // Its operations run on the calling thread instead of io_uring.
   bool has_blocking_file_system = false;  // A regular file that is not on tmpfs.
   bool is_sparse = false;  // A regular file that was opened with FileAllocation::kSparse.

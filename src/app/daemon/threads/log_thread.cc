@@ -14,8 +14,8 @@
 #include <thread>
 #include <utility>
 
-#include "app/daemon/threads/detached_thread.h"
 #include "base/types.h"
+#include "io/detached_thread.h"
 #include "manager/api/audit_log.h"
 
 namespace twinblk {

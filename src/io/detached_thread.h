@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include <csignal>
 #include <functional>
 #include <thread>
@@ -13,8 +15,8 @@ inline void start_detached_thread(std::function<void()> function) {
   sigset_t old_signals;
   ::sigfillset(&all_signals);
   ::pthread_sigmask(SIG_BLOCK, &all_signals, &old_signals);
+  const absl::Cleanup restore = [&] { ::pthread_sigmask(SIG_SETMASK, &old_signals, nullptr); };
   std::thread(std::move(function)).detach();
-  ::pthread_sigmask(SIG_SETMASK, &old_signals, nullptr);
 }
 
 }  // namespace twinblk
