@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/synchronization.h"
+#include "base/task_set.h"
+
 namespace twinblk {
 namespace {
 
@@ -92,6 +95,49 @@ std::string choose_witness(const CopyClient& client, const std::vector<proto::Co
   return best == hosts.end() ? std::string() : *best;
 }
 
+// Probes hosts in the background, and shows each answer as it arrives.
+class BackgroundProbe {
+ public:
+  explicit BackgroundProbe(const CopyClient& client) : client_(client) {}
+
+  void start_probe(std::string host) {
+    ++pending_count_;
+    probes_.add_task(probe_host(std::move(host)));
+  }
+
+  // Adds answers to `reports` until they give two copies. Each host has kProbeGracePeriod to
+  // answer.
+  Future<> complete_reports(const CopySelection& selection, CopyReports& reports) {
+    reports.merge(answers_);
+    while (pending_count_ > 0 && choose_hosts(client_, selection, reports).size() < 2) {
+      co_await changed_.wait();
+      reports.merge(answers_);
+    }
+    const TimePoint deadline = start_time_ + kProbeGracePeriod;
+    while (pending_count_ > 0 && client_.get_loop().get_time() < deadline) {
+      co_await wait_at_most(client_.get_loop(), deadline - client_.get_loop().get_time(),
+                            changed_.wait());
+    }
+    reports.merge(answers_);
+  }
+
+ private:
+  Future<> probe_host(std::string host) {
+    Future<CopyReports> probe =
+        client_.probe_hosts({std::move(host)}, [](const CopyReports&) { return false; }, {});
+    answers_.merge(co_await probe);
+    --pending_count_;
+    changed_.notify_all();
+  }
+
+  const CopyClient& client_;
+  const TimePoint start_time_ = client_.get_loop().get_time();
+  CopyReports answers_;
+  std::size_t pending_count_ = 0;
+  Condition changed_;
+  TaskSet probes_;
+};
+
 }  // namespace
 
 bool is_draining_mirror(const CopyClient& client, const std::string& host) {
@@ -143,17 +189,16 @@ Future<std::vector<proto::Copy>> select_copies(const CopyClient& client, CopySel
            !is_draining_mirror(client, chosen.back());
   };
   // An avoided host is probably silent, so its answer is awaited only if it is needed.
-  std::set<std::string> avoided_hosts;
+  BackgroundProbe avoided_probe(client);
   for (const std::string& host : selection.avoided_hosts) {
-    avoided_hosts.insert(hosts.extract(host));
+    if (hosts.erase(host) > 0) {
+      avoided_probe.start_probe(host);
+    }
   }
-  CopyClient::Predicate is_never_sufficient = [](const CopyReports&) { return false; };
-  Future<CopyReports> avoided_reports =
-      client.probe_hosts(std::move(avoided_hosts), std::move(is_never_sufficient), {});
   CopyReports reports =
       co_await client.probe_hosts(std::move(hosts), is_sufficient, kProbeGracePeriod);
   if (!selection.avoided_hosts.empty() && !is_sufficient(reports)) {
-    reports.merge(co_await avoided_reports);
+    co_await avoided_probe.complete_reports(selection, reports);
   }
   // A host of this rack stands in for the local device.
   const auto local = reports.find(client.get_local_host());
