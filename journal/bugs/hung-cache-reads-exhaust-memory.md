@@ -13,4 +13,4 @@ that without a limit. After 3 s the host now reports its log as full, and refuse
 **Test.** `HungDeviceTest.TimedOutAndCancelledReadsStayWithinTheLimit` and
 `CopyServiceTest.LogThatCannotGrowIsFullAndQueuesNoFurtherRecord`.
 
-**Not fixed.** Health stays `ok` if only the read cache's reads hang. One read a second then waits for 100 ms.
+One read a second then waits for 100 ms, which [the health now shows](hung-read-cache-leaves-health-ok.md).

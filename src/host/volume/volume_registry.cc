@@ -10,6 +10,7 @@
 #include "host/root_lease/root_change_handler.h"
 #include "host/snapshot/snapshot_cut_service.h"
 #include "metadata/lease/lease_transitions.h"
+#include "metadata/lease/root_lease_transitions.h"
 #include "metadata/lease/witness_host.h"
 #include "rpc/rpc_server.h"
 #include "rpc/server_probe.h"
@@ -270,6 +271,15 @@ VolumeRegistry::Reply<proto::HostReport> VolumeRegistry::handle_request(
   report.set_device_size_bytes(device_.get_size_bytes());
   if (const Result<WriteLog*> log = device_.get_log(); log.is_ok()) {
     report.set_log_cost_bytes((*log)->get_total_cost_bytes());
+  }
+  for (const VolumeId volume_id : list_stored_volumes()) {
+    VolumeController* controller = find_controller(volume_id);
+    if (controller == nullptr || is_unverified(controller->get_metadata().get_record())) {
+      report.set_unverified_volume_count(report.unverified_volume_count() + 1);
+    }
+  }
+  if (const Status status = device_.get_read_cache_status(); !status.is_ok()) {
+    report.set_read_cache_error(std::string(status.get_message()));
   }
   report.set_cache_index_bytes(device_.get_read_cache().get_index_size_bytes());
   const VolumeId selected_id{request.body.volume_id()};

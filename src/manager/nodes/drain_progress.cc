@@ -169,7 +169,9 @@ Future<Result<DrainProgress>> measure_host_drain(ManagerContext& context, std::s
     }
     if (find_witnessed_fragment(volume, host) != nullptr &&
         (health.is_refused || keeps_draining_witness(cache, survey, volume))) {
-      witness_releases.push_back(release_witness(context, volume, host));
+      // No recovery needs the witness while the holder serves.
+      const bool needs_answer = health.is_refused || !health.holder_report.is_serving();
+      witness_releases.push_back(release_witness(context, volume, host, needs_answer));
     }
   }
   // The next measurement shows their results.

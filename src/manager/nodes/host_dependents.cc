@@ -32,7 +32,7 @@ const proto::Fragment* find_witnessed_fragment(const proto::VolumeRecord& volume
 }
 
 Future<Status> release_witness(ManagerContext& context, proto::VolumeRecord volume,
-                               std::string host) {
+                               std::string host, bool needs_answer) {
   constexpr Duration kInspectionTimeout = std::chrono::seconds(1);
   const proto::NodeRecord* node = context.cache.find_node(host);
   if (node == nullptr) {
@@ -44,10 +44,13 @@ Future<Status> release_witness(ManagerContext& context, proto::VolumeRecord volu
   const Endpoint endpoint = get_volume_endpoint(*node, volume);
   const Result<proto::CopyReport> response =
       co_await context.call_shard<proto::CopyReport>(endpoint, request, kInspectionTimeout);
-  CO_RETURN_IF_ERROR(response);
-  const CopyReport report{.body = *response};
   proto::Fragment& open = *volume.mutable_fragments()->rbegin();
-  open.set_witnessed_sequence(to_integer(report.get_committed_sequence(Epoch{open.epoch()})));
+  if (response.is_ok()) {
+    const CopyReport report{.body = *response};
+    open.set_witnessed_sequence(to_integer(report.get_committed_sequence(Epoch{open.epoch()})));
+  } else if (needs_answer) {
+    co_return response.get_status();
+  }
   open.mutable_copies()->rbegin()->clear_witness_host();
   const Result<proto::VolumeRecord> stored =
       co_await context.records.write_record(make_volume_key(volume.id()), volume);
@@ -102,6 +105,8 @@ Future<HostSurvey> survey_host(ManagerContext& context, std::string host) {
     if (const auto report = survey.find(shard); report != survey.end() && report->second.is_ok()) {
       sum.log_cost_bytes += report->second->log_cost_bytes();
       sum.unstored_usage_count += report->second->unstored_usage_count();
+      sum.unverified_volume_count += report->second->unverified_volume_count();
+      sum.has_unknown_log |= needs_answers && !report->second->device_error().empty();
     } else {
       sum.has_unknown_log = needs_answers;
     }
@@ -110,21 +115,26 @@ Future<HostSurvey> survey_host(ManagerContext& context, std::string host) {
 }
 
 std::string describe_unrecorded_log(const ManagerContext& context, const HostSurvey& survey) {
-  if (survey.log_cost_bytes == 0 && !survey.has_unknown_log) {
+  if (survey.log_cost_bytes == 0 && survey.unverified_volume_count == 0 &&
+      !survey.has_unknown_log) {
     return "";
   }
   const std::string_view subject =
-      survey.has_unknown_log ? "it does not answer, and its log" : "its log";
+      survey.has_unknown_log ? "it or its cache device does not answer, and its log" : "its log";
+  const std::string_view object = survey.log_cost_bytes > 0 || survey.has_unknown_log
+                                      ? "the only writes"
+                                      : "the only evidence of writes";
   if (std::ranges::any_of(std::views::values(context.cache.get_volumes()), is_unverified)) {
     return fmt::format(
-        "{} may have the only writes of volumes that a restore has refused; it keeps them until "
+        "{} may have {} of volumes that a restore has refused; it is needed until the refusal is "
+        "lifted or "
         "those volumes are deleted",
-        subject);
+        subject, object);
   }
   const Status status = require_complete_metadata(context);
   return status.is_ok() ? ""
-                        : fmt::format("{} may have the only writes of unlisted volumes: {}",
-                                      subject, status.get_message());
+                        : fmt::format("{} may have {} of unlisted volumes: {}", subject, object,
+                                      status.get_message());
 }
 
 std::string describe_unstored_usage(const HostSurvey& survey) {

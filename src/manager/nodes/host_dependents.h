@@ -14,9 +14,10 @@ const proto::Fragment* find_witnessed_fragment(const proto::VolumeRecord& volume
                                                const std::string& host);
 
 // Moves what the witness `host` knows into the record of `volume`, and ends its role. It is for a
-// volume whose lease holder does not open another fragment. It fails if `host` does not answer.
+// volume whose lease holder does not open another fragment. If `needs_answer`, it fails unless
+// `host` answers, which one of release 4020294 never does.
 Future<Status> release_witness(ManagerContext& context, proto::VolumeRecord volume,
-                               std::string host);
+                               std::string host, bool needs_answer);
 
 // Describes each attached snapshot of `host`, and each unreadable record that may name it. Only an
 // operator ends these.
@@ -30,7 +31,8 @@ Future<Status> end_transfer_exports(ManagerContext& context, std::string host);
 struct HostSurvey {
   std::uint64_t log_cost_bytes = 0;
   std::uint64_t unstored_usage_count = 0;
-  bool has_unknown_log = false;  // A shard does not answer.
+  std::uint64_t unverified_volume_count = 0;
+  bool has_unknown_log = false;  // A shard does not answer, or its cache device has failed.
 };
 
 Future<HostSurvey> survey_host(ManagerContext& context, std::string host);
@@ -38,7 +40,7 @@ Future<HostSurvey> survey_host(ManagerContext& context, std::string host);
 // Empty if the host has no unstored usage.
 std::string describe_unstored_usage(const HostSurvey& survey);
 // For a host that no record names. Empty unless its log may have the writes of a volume whose
-// record is unverified or not listed.
+// record is unverified or not listed, or the evidence of their commit.
 std::string describe_unrecorded_log(const ManagerContext& context, const HostSurvey& survey);
 
 }  // namespace twinblk

@@ -75,6 +75,17 @@ std::optional<NodeDefect> find_node_defect(const FleetSurvey& survey, const Stat
   return std::nullopt;
 }
 
+// The host still serves and mirrors, so it is no defect of the node.
+void add_read_cache_problems(const FleetSurvey& survey, std::vector<Problem>& problems) {
+  for (const auto& [shard, report] : survey) {
+    if (report.is_ok() && report->device_error().empty() && !report->read_cache_error().empty()) {
+      problems.push_back({.description = fmt::format(
+                              "host {} has a hung cache device in shard_index={}: {}",
+                              shard.node_name, shard.shard_index, report->read_cache_error())});
+    }
+  }
+}
+
 void add_nodes(const ManagerContext& context, const FleetSurvey& survey, const Status& visibility,
                admin::v1::ClusterStatus& status, std::vector<Problem>& problems) {
   const MetadataCache& cache = context.cache;
@@ -105,6 +116,7 @@ void add_nodes(const ManagerContext& context, const FleetSurvey& survey, const S
       node.set_state("up");
     }
   }
+  add_read_cache_problems(survey, problems);
 }
 
 std::set<ShardId> list_silent_storage_shards(const MetadataCache& cache,

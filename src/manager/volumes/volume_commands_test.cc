@@ -229,16 +229,35 @@ TEST_F(VolumeCommandsTest, OnlyManagerIsNotDrained) {
 }
 
 // A FakeHost, like one of release 4020294, does not replace a draining witness.
-TEST_F(VolumeCommandsTest, DrainReleasesAWitnessThatItsLeaseHolderKeeps) {
-  const std::uint64_t volume_id = create_served_volume("a");
-  proto::UpdateLeaseRequest request = make_lease_update(0, volume_id);
-  request.mutable_reconfigure()->set_expected_epoch(read_record(volume_id).epoch());
-  *request.mutable_reconfigure()->add_copies() = hosts[0]->get_copy();
-  proto::Copy& mirror = *request.mutable_reconfigure()->add_copies() = hosts[1]->get_copy();
-  mirror.set_witness_host("host2");
-  ASSERT_EQ(get_code(call_manager<proto::VolumeView>(0, request)), ErrorCode::kOk);
+class KeptWitnessTest : public VolumeCommandsTest {
+ protected:
+  void SetUp() override {
+    VolumeCommandsTest::SetUp();
+    const std::uint64_t volume_id = create_served_volume("a");
+    proto::UpdateLeaseRequest request = make_lease_update(0, volume_id);
+    request.mutable_reconfigure()->set_expected_epoch(read_record(volume_id).epoch());
+    *request.mutable_reconfigure()->add_copies() = hosts[0]->get_copy();
+    proto::Copy& mirror = *request.mutable_reconfigure()->add_copies() = hosts[1]->get_copy();
+    mirror.set_witness_host("host2");
+    ASSERT_EQ(get_code(call_manager<proto::VolumeView>(0, request)), ErrorCode::kOk);
+  }
+};
+
+TEST_F(KeptWitnessTest, DrainReleasesAWitnessThatItsLeaseHolderKeeps) {
   hosts[2]->add_method<proto::InspectCopyRequest, proto::CopyReport>(
       [](auto&) { return proto::CopyReport(); });
+  EXPECT_EQ(get_code(run_command(&Manager::drain_node, "host2")), ErrorCode::kOk);
+}
+
+// A host of release 4020294 accepts no InspectCopyRequest from a manager.
+TEST_F(KeptWitnessTest, DrainReleasesAnUnreadableWitnessOnlyWhileTheHolderServes) {
+  hosts[2]->add_method<proto::InspectCopyRequest, proto::CopyReport>(
+      [](auto&) -> Result<proto::CopyReport> {
+        return Status(ErrorCode::kPermissionDenied, "role=manager");
+      });
+  hosts[0]->report.mutable_volumes(0)->set_is_serving(false);
+  EXPECT_EQ(get_code(run_command(&Manager::drain_node, "host2")), ErrorCode::kTimeout);
+  hosts[0]->report.mutable_volumes(0)->set_is_serving(true);
   EXPECT_EQ(get_code(run_command(&Manager::drain_node, "host2")), ErrorCode::kOk);
 }
 

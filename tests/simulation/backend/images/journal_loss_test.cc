@@ -1,6 +1,8 @@
 // I22: what the drives store outlasts a restore that knows only an old backup.
 
 #include "journal_loss_fixture.h"
+#include "metadata/lease/witness_host.h"
+#include "metadata/record_keys.h"
 
 namespace twinblk {
 namespace {
@@ -133,6 +135,62 @@ TEST_F(JournalLossTest, HostWithTheLogOfAnUnlistedVolumeIsNeitherDrainedNorRemov
             ErrorCode::kFailedPrecondition);
   request.set_accept_rollback_risk(true);
   ASSERT_OK(get_status(run_command(&Manager::remove_node, request)));
+}
+
+// The parameter is true if the backup lists the volume.
+class RefusedWitnessTest : public JournalLossFixture, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    start_cluster();
+    apply_command(&Manager::detach_volume, "source");
+    take_backup();
+    const std::uint64_t volume_id = create_volume("later");
+    if (GetParam()) {
+      take_backup();
+    }
+    attach_volume("later", "host1");
+    cluster->set_units_reachable(cluster->get_node("host1"), false);
+    write_blocks("later", {0, 8}, 2);
+    const KeyValue entry = cluster->get_metadata_server().read_key(make_volume_key(volume_id));
+    witness = get_witness_host(*find_open_fragment(*parse_record<proto::VolumeRecord>(entry)));
+  }
+
+  void expect_witness_in_use() {
+    const auto drain =
+        run_command(&Manager::drain_node, make_request<api::DrainNodeRequest>(witness));
+    EXPECT_THAT(drain.get_status().get_message(), testing::HasSubstr("its log may have"));
+    const auto removal =
+        run_command(&Manager::remove_node, make_request<api::RemoveNodeRequest>(witness));
+    EXPECT_EQ(removal.get_status().get_code(), ErrorCode::kFailedPrecondition);
+  }
+
+  std::string witness;
+};
+INSTANTIATE_TEST_SUITE_P(IsListed, RefusedWitnessTest, testing::Bool());
+
+TEST_P(RefusedWitnessTest, WitnessIsNeitherDrainedNorRemovedUntilTheLift) {
+  ASSERT_NO_FATAL_FAILURE(refuse_volumes());
+  expect_witness_in_use();
+  ASSERT_NO_FATAL_FAILURE(lift_refusal());
+  cluster->set_units_reachable(cluster->get_node("host1"), true);
+  ASSERT_OK(
+      get_status(run_command(&Manager::drain_node, make_request<api::DrainNodeRequest>(witness))));
+}
+
+TEST_P(RefusedWitnessTest, HostWithAnUnreadableDeviceDoesNotCountAsEmpty) {
+  cluster->get_node(witness).devices.front()->get_options().read_error_probability = 1;
+  ASSERT_NO_FATAL_FAILURE(refuse_volumes());
+  expect_witness_in_use();
+}
+
+TEST_F(JournalLossTest, NewHostIsDrainedDuringARefusal) {
+  start_cluster();
+  take_backup();
+  ASSERT_NO_FATAL_FAILURE(refuse_volumes());
+  const std::string name = cluster->add_node(NodeType::kHost, "rack9").name;
+  simulator.run_for(3s);
+  ASSERT_OK(
+      get_status(run_command(&Manager::drain_node, make_request<api::DrainNodeRequest>(name))));
 }
 
 }  // namespace
