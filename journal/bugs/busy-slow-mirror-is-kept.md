@@ -1,4 +1,4 @@
-# A slow cache device is kept while its guest writes a moderate load (open)
+# A slow cache device is kept while its guest writes a moderate load (partly fixed)
 
 An independent tester (a model) found it. The script is `busy_slow_mirror_is_kept.py`. A mirror or local device takes 0 to 100 ms for each write.
 For all of 45 s the guest's median is about 95 ms, and health is `ok`.
@@ -16,4 +16,17 @@ For all of 45 s the guest's median is about 95 ms, and health is `ok`.
 
 With 2 MiB in flight, this device has the mean latency of a healthy one of 40 MB/s that only has a queue, which must be kept.
 
-**Test.** `LogLivenessTest.BusyMirrorWithVaryingHighLatencyIsReplaced` is an expected failure.
+**Fix.** It uses evidence that a queue does not produce. The log counts the batches that end 25 ms or more after a later batch of
+at least their size, and renewals carry that count. A copy is slow if it has had three of them within a few seconds, has trailed the other
+for a second longer than not, and the other has neither such writes nor a similar backlog.
+
+In 30 seeds the replacement takes 1.1 s at the median and at most 2.3 s. Without the rule the median is 20 s, and 10 seeds
+exceed 40 s. A first version of the test allowed 20 s, and passed without the fix.
+
+**Cost.** A saturated device that reorders writes by that much is replaced, if the other copy is much faster. No real drive was
+measured, and the tester's script was no longer available.
+
+**Open.** A device that becomes slow by a constant 25 to 75 ms during a backlog reorders nothing, and is kept.
+
+**Test.** `VaryingLatencyTest`. `SlowCacheDeviceTest.BusyMirrorWithConstantHighLatencyIsReplaced` is an expected failure. It limits
+the guest's latency, since the earlier one limited a Boolean and could not get worse.

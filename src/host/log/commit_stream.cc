@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::size_t kSummarySlicePages = 8;
 // The least time for which a batch waits for an earlier one before it rewrites that one's headers.
+constexpr Duration kMinOvertakeDelay = std::chrono::milliseconds(25);
 constexpr Duration kMinHeaderRewriteDelay = std::chrono::milliseconds(1);
 
 struct CallbackEntry final : StreamEntry {
@@ -207,6 +208,8 @@ void CommitStream::commit_batch() {
   ++segment_->commit_count;
   commit.segment = segment_;
   commit.submit_time = state_.loop.get_time();
+  commit.overtake_time.reset();
+  commit.page_count = segment_->next_page - first_page;
   state_.record_write_start(commit.submit_time);
   if (!queue_.empty()) {
     state_.write_load.backlog_time = commit.submit_time;
@@ -219,6 +222,14 @@ void CommitStream::Commit::resume() {
   LogState& state = stream->state_;
   const TimePoint now = state.loop.get_time();
   state.write_load.write_latency = now - submit_time;
+  if (overtake_time && now - *overtake_time >= kMinOvertakeDelay) {
+    ++state.write_load.overtaken_write_count;
+  }
+  for (Commit& other : stream->commits_) {
+    if (other.mark < mark && other.page_count <= page_count && !other.overtake_time) {
+      other.overtake_time = now;
+    }
+  }
   state.record_write_end(now);
   state.record_write_status(write.get_value());
   pending_headers.clear();

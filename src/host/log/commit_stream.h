@@ -95,6 +95,8 @@ class CommitStream final : private Continuation {
     std::shared_ptr<OpenSegment> segment;  // Null unless the batch is incomplete.
     std::uint64_t mark = 0;
     TimePoint submit_time;
+    std::optional<TimePoint> overtake_time;  // When a later batch of at least its size ended.
+    std::uint64_t page_count = 0;
     EntryQueue entries;
     Future<Status> write;
     Buffer header_page;                       // Reused, so that it stays in the processor's cache.

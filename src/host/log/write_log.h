@@ -29,6 +29,8 @@ struct WriteLoad {
   std::optional<TimePoint> backlog_time;
   // Since when writes have been in flight without any completion.
   std::optional<TimePoint> stall_start_time;
+  // The batches that ended long after a later one of at least their size. No queue explains that.
+  std::uint32_t overtaken_write_count = 0;
 };
 
 // The write log of one shard: the records of every volume that it owns or mirrors, on a prefix of

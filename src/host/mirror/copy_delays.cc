@@ -23,6 +23,8 @@ constexpr int kBacklogLatencyFactor = 4;
 constexpr Duration kMaxBacklogAllowance = 2s;
 constexpr Duration kPeakAllowanceMemory = 10s;
 constexpr Duration kMinSlowDuration = 400ms;
+constexpr Duration kOvertakeMemory = 2s;
+constexpr int kMinOvertakeCount = 3;
 
 std::uint32_t encode_duration(Duration duration) {
   return static_cast<std::uint32_t>(
@@ -63,6 +65,7 @@ void encode_copy_load(const WriteLoad& load, Duration scheduling_delay, TimePoin
                       proto::CopyLoad& message) {
   message.set_scheduling_delay_us(encode_duration(scheduling_delay));
   message.set_write_latency_us(encode_duration(load.write_latency));
+  message.set_overtaken_write_count(load.overtaken_write_count);
   if (load.backlog_time) {
     message.set_backlog_age_us(encode_duration(now - *load.backlog_time));
   }
@@ -75,6 +78,7 @@ void CopyDelays::record_response(const proto::CopyLoad& load, TimePoint send_tim
   if (load.has_backlog_age_us()) {
     backlog_time_ = now - load.backlog_age_us() * 1us;
   }
+  record_overtaken_writes(load.overtaken_write_count(), now);
   write_latency_ = load.write_latency_us() * 1us;
   peak_allowance_ = std::max(get_backlog_allowance(), now < peak_expiry_ ? peak_allowance_ : 0s);
   if (2 * get_backlog_allowance() >= peak_allowance_) {
@@ -90,6 +94,20 @@ void CopyDelays::record_response(const proto::CopyLoad& load, TimePoint send_tim
   } else {
     slow_start_time_.reset();
   }
+}
+
+void CopyDelays::record_overtaken_writes(std::uint32_t total_count, TimePoint now) {
+  const std::uint32_t count = total_count - overtaken_write_count_.value_or(total_count);
+  overtaken_write_count_ = total_count;
+  // A kernel worker that waits for the CPU delays its write too.
+  if (scheduling_delay_ < kSlowLatency) {
+    overtake_expiry_ = std::min(std::max(overtake_expiry_, now) + count * kOvertakeMemory,
+                                now + 2 * kMinOvertakeCount * kOvertakeMemory);
+  }
+}
+
+bool CopyDelays::has_varying_latency() const {
+  return overtake_expiry_ > response_time_ + (kMinOvertakeCount - 1) * kOvertakeMemory;
 }
 
 Duration CopyDelays::get_scheduling_allowance(Duration own_scheduling_delay) const {

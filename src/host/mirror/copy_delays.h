@@ -60,8 +60,15 @@ class CopyDelays {
   // True if several consecutive renewals found the device or the round trip slow. A queue affects
   // neither: the device's time excludes it, and renewals have their own connection.
   bool is_slow() const;
+  // True if the device has recently let several writes wait behind later ones. It shows a slow
+  // device even while a backlog would explain its latency.
+  bool has_varying_latency() const;
 
  private:
+  void record_overtaken_writes(std::uint32_t total_count, TimePoint now);
+
+  std::optional<std::uint32_t> overtaken_write_count_;
+  TimePoint overtake_expiry_;  // Each overtaken write postpones it by kOvertakeMemory.
   Duration scheduling_delay_{};
   Duration write_latency_{};
   TimePoint backlog_time_ = TimePoint::min();

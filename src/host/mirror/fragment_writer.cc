@@ -23,7 +23,7 @@ constexpr Duration kSharedStallTimeout = std::chrono::seconds(1);
 // Abandoning a call makes its connection check whether it is silent.
 constexpr Duration kSilentAppendTimeout = std::chrono::seconds(2);
 // A copy is slow if it trails the other one by kMaxLag on every record for kMaxLagDuration, and
-// its device or its round trip is the cause.
+// its device or its round trip is the cause. For a device of varying latency, most records suffice.
 constexpr Duration kMaxLag = milliseconds(25);
 constexpr Duration kMaxLagDuration = std::chrono::seconds(1);
 // A volume that rarely writes would otherwise be sealed for two unrelated delays.
@@ -151,16 +151,21 @@ void FragmentWriter::commit_synced_records() {
          pending_.front().appends[1].sync_time) {
     const std::array sync_times{pending_.front().appends[0].sync_time,
                                 pending_.front().appends[1].sync_time};
+    const TimePoint start_time = std::max(last_commit_time_, pending_.front().send_time);
+    last_commit_time_ = std::max({last_commit_time_, *sync_times[0], *sync_times[1]});
+    const Duration wait = last_commit_time_ - start_time;
     for (std::size_t index = 0; index < kCopyCount; ++index) {
       const TimePoint sync_time = *sync_times[index];
-      last_commit_time_ = std::max(last_commit_time_, sync_time);
+      Duration& net_lag = copies_[index].net_lag_duration;
       std::optional<TimePoint>& lag_start_time = copies_[index].lag_start_time;
       if (sync_time - *sync_times[1 - index] < kMaxLag) {
         lag_start_time.reset();
         copies_[index].lagging_record_count = 0;
+        net_lag = std::max(net_lag - wait, Duration());
       } else {
         lag_start_time = lag_start_time.value_or(sync_time);
         ++copies_[index].lagging_record_count;
+        net_lag = std::min(net_lag + wait, 2 * kMaxLagDuration);
       }
     }
     witness_.record_commit(pending_.front().sequence);
@@ -335,9 +340,13 @@ Status FragmentWriter::get_copy_status(std::size_t copy_index) const {
       allowance > Duration() &&
       kSimilarSpeedFactor * copies_[1 - copy_index].delays.get_peak_backlog_allowance() >=
           allowance;
-  if (state.lag_start_time && state.lagging_record_count >= kMinLaggingRecordCount &&
-      last_commit_time_ - *state.lag_start_time >= kMaxLagDuration &&
-      loop_.get_time() - last_commit_time_ < kMaxLagDuration && state.delays.is_slow() &&
+  const bool always_trails =
+      state.lag_start_time && state.lagging_record_count >= kMinLaggingRecordCount &&
+      last_commit_time_ - *state.lag_start_time >= kMaxLagDuration && state.delays.is_slow();
+  const bool mostly_trails = state.net_lag_duration >= kMaxLagDuration &&
+                             state.delays.has_varying_latency() &&
+                             !copies_[1 - copy_index].delays.has_varying_latency();
+  if ((always_trails || mostly_trails) && loop_.get_time() - last_commit_time_ < kMaxLagDuration &&
       !is_saturation_shared) {
     COUNT_PROBE("mirror.slow_copy_detected");
     return make_error(ErrorCode::kTimeout, "it trails the other copy by more than lag_ms={}",

@@ -90,6 +90,8 @@ class FragmentWriter {
     // Set while every committed record reached this copy much later than the other one.
     std::optional<TimePoint> lag_start_time;
     std::uint64_t lagging_record_count = 0;  // Since lag_start_time.
+    // The time in which it trailed the other copy, less the time in which it did not. Bounded.
+    Duration net_lag_duration{};
     CopyDelays delays;
     TimePoint polled_progress_time;  // The progress time that last caused an early renewal.
     Promise<void> early_renewal;

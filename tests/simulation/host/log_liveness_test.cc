@@ -1,5 +1,6 @@
 // Faults of the write log's hosts and managers that may cost only a short time.
 
+#include "base/probe.h"
 #include "metadata/lease/lease_transitions.h"
 #include "support/checkers/targets/target_check.h"
 #include "support/cluster/scripted_fixture.h"
@@ -244,31 +245,11 @@ TEST_F(LogLivenessTest, FirstBurstOnSlowCacheDeviceSealsNoFragment) {
   SimulatedDevice& device = *mirror->devices.front();
   device.get_options().service_time = 800us;
   const Future<Result<Buffer>> reads_of_other_guests = device.read(0, 4 * kMiB);
-  const std::uint64_t epoch = read_record().epoch();
+  const std::atomic<std::uint64_t>& seal_count = get_probe_counter("host.live_fragment_sealed");
+  const std::uint64_t initial_count = seal_count;
   ASSERT_OK(run_operation(get_guest(*owner).write_blocks({0, 256}, 1)));
-  expect_at_most("saturated_cache_seals", read_record().epoch() == epoch ? 0 : 1, 0,
+  expect_at_most("saturated_cache_seals", static_cast<double>(seal_count - initial_count), 0,
                  ExpectedFailure{.regression_limit = 1});
-}
-
-TEST_F(LogLivenessTest, BusyMirrorWithVaryingHighLatencyIsReplaced) {
-  options.cache_size_bytes = 512 * kMiB;
-  options.storage_size_bytes = kLargeDriveBytes;
-  options.destage_delay = 100ms;
-  start_cluster();
-  mirror->devices.front()->get_options().max_latency = 100ms;
-  const std::uint64_t epoch = read_record().epoch();
-  const Duration start_time = simulator->get_elapsed_time();
-  std::vector<Future<Status>> writes(32);
-  while (read_record().epoch() == epoch && simulator->get_elapsed_time() - start_time < 20s) {
-    for (std::uint64_t index = 0; index < writes.size(); ++index) {
-      if (!writes[index].is_pending()) {
-        writes[index] = get_guest(*owner).write_blocks({16 * index, 16}, 1);
-      }
-    }
-    simulator->run_for(1ms);
-  }
-  expect_at_most("kept_slow_mirror_count", read_record().epoch() == epoch ? 1 : 0, 0,
-                 ExpectedFailure{.regression_limit = 1, .is_deterministic = false});
 }
 
 TEST_F(LogLivenessTest, PauseDuringPlannedStopDoesNotSkipSeal) {

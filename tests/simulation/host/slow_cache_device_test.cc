@@ -1,0 +1,99 @@
+// A cache device that works, but is slow or leaves some reads unanswered.
+
+#include <gmock/gmock.h>
+
+#include "support/checkers/targets/target_check.h"
+#include "support/cluster/scripted_fixture.h"
+
+namespace twinblk {
+namespace {
+
+class SlowCacheDeviceTest : public ScriptedFixture {
+ protected:
+  void start_with_large_cache(std::uint64_t seed = 1) {
+    options.cache_size_bytes = 512 * kMiB;
+    options.storage_size_bytes = kLargeDriveBytes;
+    options.destage_delay = 100ms;
+    start_cluster(seed);
+  }
+
+  // Keeps 2 MiB in flight until the fragment is sealed or `timeout` has passed. Returns the rate of
+  // the writes, or nothing after a seal.
+  std::optional<double> write_until_seal(Duration timeout) {
+    const std::uint64_t epoch = read_record().epoch();
+    const Duration start_time = simulator->get_elapsed_time();
+    std::vector<Future<Status>> writes(32);
+    double write_count = 0;
+    while (simulator->get_elapsed_time() - start_time < timeout) {
+      if (read_record().epoch() != epoch) {
+        return std::nullopt;
+      }
+      for (std::uint64_t index = 0; index < writes.size(); ++index) {
+        if (!writes[index].is_pending()) {
+          writes[index] = get_guest(*owner).write_blocks({16 * index, 16}, 1);
+          ++write_count;
+        }
+      }
+      simulator->run_for(1ms);
+    }
+    return write_count / std::chrono::duration<double>(timeout).count();
+  }
+};
+
+class VaryingLatencyTest : public SlowCacheDeviceTest,
+                           public testing::WithParamInterface<std::uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, VaryingLatencyTest, testing::Range<std::uint64_t>(1, 4));
+
+TEST_P(VaryingLatencyTest, BusyMirrorIsReplaced) {
+  start_with_large_cache(GetParam());
+  mirror->devices.front()->get_options().max_latency = 100ms;
+  ASSERT_EQ(write_until_seal(3s), std::nullopt);
+  EXPECT_NE(&find_current_mirror(), mirror);
+}
+
+TEST_P(VaryingLatencyTest, DevicesThatAllVaryAreKept) {
+  start_with_large_cache(GetParam());
+  for (SimulatedNode* host : cluster->list_nodes(NodeType::kHost)) {
+    host->devices.front()->get_options().max_latency = 100ms;
+  }
+  EXPECT_NE(write_until_seal(10s), std::nullopt);
+}
+
+// With 2 MiB in flight, it behaves like a saturated device of 40 MB/s, which must be kept.
+TEST_F(SlowCacheDeviceTest, BusyMirrorWithConstantHighLatencyIsReplaced) {
+  start_with_large_cache();
+  ASSERT_NE(write_until_seal(20ms), std::nullopt);
+  SimulatedDeviceOptions& device = mirror->devices.front()->get_options();
+  device.min_latency = 50ms;
+  device.max_latency = 50ms;
+  const std::optional<double> iops = write_until_seal(5s);
+  expect_at_most("write_latency_ms_with_kept_mirror", iops ? 32'000 / *iops : 0, 25,
+                 ExpectedFailure{.regression_limit = 80});
+}
+
+TEST_F(SlowCacheDeviceTest, HungReadOfTheReadCacheDegradesTheHealth) {
+  start_cluster();
+  ASSERT_OK(write_block(*owner, 0, 1));
+  ASSERT_OK(run_operation(destage_volume()));
+  ASSERT_OK(wait_for_full_health());
+  SimulatedDevice& device = *owner->devices.front();
+  for (int count = 0; count < 4; ++count) {
+    ASSERT_EQ(read_block(*owner, 0), 1);
+    simulator->run_for(1s);
+  }
+  // The log of an idle host has only the first quarter.
+  const std::uint64_t block_count = device.get_size_bytes() / kBlockSize;
+  for (std::uint64_t block = block_count / 2; block < block_count; ++block) {
+    device.make_block_hang(block);
+  }
+  ASSERT_EQ(read_block(*owner, 0), 1);
+  simulator->run_for(11s);
+  const Result<admin::v1::ClusterStatus> status = run_operation(cluster->get_status());
+  EXPECT_EQ(status->health(), "degraded");
+  EXPECT_THAT(status->problems(), testing::ElementsAre(testing::HasSubstr("of the read cache")));
+  ASSERT_OK(write_block(*owner, 0, 2));
+  EXPECT_EQ(read_block(*owner, 0), 2);
+}
+
+}  // namespace
+}  // namespace twinblk
