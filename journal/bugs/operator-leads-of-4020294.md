@@ -4,7 +4,7 @@ Independent testers (models) listed these without scripts, for the operator's to
 
 | Lead | Result | Test |
 |---|---|---|
-| `snapshot create` succeeded for a detached volume whose log hosts were both dead | Reproduced. It now waits while the volume is refused | `RefusedSnapshotTest.DetachedVolumeGetsNoSnapshotWhileItsLogIsLost` |
+| `snapshot create` succeeded for a detached volume whose log hosts were both dead | Reproduced. It now waits while no host of the log answers. A first fix always surveyed the hosts, which took a second with one dead host | `RefusedSnapshotTest.DetachedVolumeGetsNoSnapshotWhileItsLogIsLost` |
 | `node drain` said that the only manager can be switched off | Reproduced. It now fails | `VolumeCommandsTest.OnlyManagerIsNotDrained` |
 | A stale replica wins after a restore before the freeze | [Reproduced and fixed](evicted-replica-wins-after-restore.md) | |
 | A hidden volume's detached export is served again | [Fixed](lift-undoes-drive-and-name-commands.md) | |

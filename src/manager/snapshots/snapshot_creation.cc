@@ -124,9 +124,36 @@ Status validate_volume(const ManagerContext& context, const proto::VolumeRecord&
   return {};
 }
 
+Future<> ping_host(ManagerContext& context, Endpoint host, Condition& answered) {
+  const Result<proto::EmptyResponse> response =
+      co_await context.ping_shard(std::move(host), kHolderTimeout);
+  if (response.is_ok()) {
+    answered.notify_all();
+  }
+}
+
+// It does not wait for the other hosts once one has answered.
+Future<bool> check_any_host_answers(ManagerContext& context, const proto::VolumeRecord& volume) {
+  Condition answered;
+  Future<> answer = answered.wait();
+  TaskSet pings;
+  for (const std::string& name : list_volume_hosts(volume)) {
+    if (const proto::NodeRecord* host = context.cache.find_node(name)) {
+      pings.add_task(ping_host(context, get_volume_endpoint(*host, volume), answered));
+    }
+  }
+  Future<> timer = context.loop.sleep_for(kHolderTimeout);
+  co_await wait_for_any(answer, timer);
+  co_return answer.is_ready();
+}
+
 // The snapshot of a detached volume includes the writes that only its log has.
 Future<Status> require_available_log(Operation& operation, const Member& member) {
   if (member.writer || member.volume.fragments().empty()) {
+    co_return Status();
+  }
+  const bool has_running_host = co_await check_any_host_answers(operation.context, member.volume);
+  if (has_running_host) {
     co_return Status();
   }
   const VolumeHealth health = co_await check_volume_health(operation.context, member.volume);
