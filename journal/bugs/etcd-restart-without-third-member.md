@@ -16,4 +16,4 @@ documented way out works.
 ## Test
 
 `EtcdMaintenanceTest.OperatorRestoresTheQuorumAfterOneDeathAndOneRestart` follows the advice in the log, and
-then adds a replacement.
+then adds a replacement. The wait before that is its expected failure.

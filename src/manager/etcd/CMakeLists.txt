@@ -1,4 +1,4 @@
-add_component(etcd LIBRARIES twinblk_grpc_support twinblk_metadata)
+add_component(etcd LIBRARIES twinblk_grpc_support twinblk_metadata TEST_LIBRARIES twinblk_targets)
 
 add_executable(etcd_test_member test_member_main.cc)
 target_link_libraries(etcd_test_member PRIVATE twinblk_etcd)

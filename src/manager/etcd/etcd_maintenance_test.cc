@@ -5,6 +5,7 @@
 #include "manager/etcd/etcd_process.h"
 #include "manager/etcd/raft_log.h"
 #include "manager/etcd/test_cluster.h"
+#include "support/checkers/targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -256,6 +257,8 @@ TEST_F(EtcdMaintenanceTest, OperatorRestoresTheQuorumAfterOneDeathAndOneRestart)
   kill_member(1);
   start_member(1);
   ASSERT_TRUE(wait_until_logged(1, "accept-rollback-risk"));
+  expect_at_least("has_quorum_without_operator", wait_for(store->read_key("key")).is_ok() ? 1 : 0,
+                  1, ExpectedFailure{.regression_limit = 0});
   const std::ofstream file(get_options(1).data_directory / "accept-rollback-risk");
   EXPECT_EQ(read_key("key"), "value");
 

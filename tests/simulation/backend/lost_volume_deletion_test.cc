@@ -1,6 +1,7 @@
 // A volume whose root or map is lost with its drives can still be detached and deleted.
 
 #include "metadata/lease/lease_transitions.h"
+#include "support/checkers/targets/target_check.h"
 #include "support/cluster/scripted_fixture.h"
 
 namespace twinblk {
@@ -144,6 +145,37 @@ TEST_F(LostVolumeDeletionTest, SourceOfADeletedImageIsFreedWithoutItsMap) {
   ASSERT_OK(call_manager(&Manager::delete_image, deletion));
   simulator->run_for(60s);
   EXPECT_EQ(cluster->count_stored_bytes(), 0U);
+}
+
+TEST_F(LostVolumeDeletionTest, SourceOfADeletedImageIsFreedWithARolledBackRoot) {
+  options.storage_count = 3;
+  start_cluster();
+  cluster->permit_data_errors();
+  ASSERT_OK(write_block(*owner, 0, 1));
+  ASSERT_OK(run_operation(destage_volume()));
+  std::map<SimulatedNode*, SimulatedDevice::Snapshot> drives;
+  for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+    drives[node] = node->devices.front()->take_snapshot();
+  }
+  admin::v1::CreateImageRequest creation;
+  creation.set_name("image");
+  creation.set_volume_name(kVolumeName);
+  ASSERT_OK(call_manager(&Manager::create_image, creation));
+  ASSERT_OK(run_operation(detach_volume()));
+  simulator->run_for(10s);
+  for (auto& [node, contents] : drives) {
+    cluster->crash_node(*node, CrashMode::kPowerLoss);
+    node->devices.front()->restore_snapshot(std::move(contents));
+    cluster->start_node(*node);
+  }
+  simulator->run_for(10s);
+  ASSERT_NO_FATAL_FAILURE(detach_and_delete_volume());
+  admin::v1::DeleteImageRequest deletion;
+  deletion.set_name("image");
+  ASSERT_OK(call_manager(&Manager::delete_image, deletion));
+  simulator->run_for(60s);
+  expect_at_most("leaked_volume_count", cluster->count_stored_bytes() > 0 ? 1 : 0, 0,
+                 ExpectedFailure{.regression_limit = 1});
 }
 
 }  // namespace

@@ -81,7 +81,9 @@ class ConversionTest : public CloneFixture {
     run.set_block_count(request.block_count());
     run.set_kind(proto::FrozenBlocks::DATA);
     run.set_epoch(1);
-    if (!request.omits_data()) {
+    if (has_lost_block && request.first_block() == 0) {
+      run.set_kind(proto::FrozenBlocks::BAD);
+    } else if (!request.omits_data()) {
       read_chunk_indexes.push_back(request.first_block() / kChunkBlockCount);
       Buffer bytes = Buffer::allocate(request.block_count() * kBlockSize);
       std::ranges::fill(bytes.get_mutable_bytes(), std::byte{7});
@@ -92,9 +94,38 @@ class ConversionTest : public CloneFixture {
     return response;
   }
 
+  // The image has four chunks, over which its segments rotate.
+  void convert_image() {
+    SimulatedEventLoop& loop = cluster->get_operator_loop();
+    SimulatedNetwork network(cluster->get_fabric(), loop, {"released", "storage"});
+    RpcServer server(loop);
+    server.register_method<proto::ReadFrozenChunkRequest, proto::FrozenBlocks>(
+        {"host"}, [this](const PeerIdentity& /*peer*/, const auto& request) {
+          return Future<Result<Message<proto::FrozenBlocks>>>::make_ready(read_chunk(request.body));
+        });
+    server.start(*network.listen("released:1"));
+    proto::FreezeRecord::Source& source = *freeze.add_sources();
+    source.set_node_name("released");
+    source.set_address("released:1");
+    proto::FreezeRecord::Variant& variant = *freeze.mutable_groups(0)->add_variants();
+    variant.set_is_complete(true);
+    variant.add_source_indexes(0);
+    proto::ImageRecord image;
+    image.set_format_version(kRecordFormatVersion);
+    image.set_is_complete(true);
+    image.mutable_image()->set_id(unlisted_id);
+    image.mutable_image()->set_name("base");
+    image.mutable_image()->set_size_bytes(std::uint64_t{4} * kChunkBlockCount * kBlockSize);
+    image.mutable_image()->set_stripe_exponents("\x02");
+
+    start_conversion({make_image_key("base"), image.SerializeAsString()});
+    simulator.run_for(30s);
+  }
+
   proto::ChunkPlacement map;
   proto::FreezeRecord freeze;
   std::uint64_t unlisted_id = 0;
+  bool has_lost_block = false;  // The first one.
   std::vector<std::uint64_t> read_chunk_indexes;
 };
 
@@ -119,34 +150,19 @@ TEST_F(ConversionTest, AbandonedRefusalReleasesAnObjectThatIsNoAncestor) {
 
 // Each chunk can then be freed before the next one is copied.
 TEST_F(ConversionTest, ImageIsCopiedOneChunkAfterAnother) {
-  SimulatedEventLoop& loop = cluster->get_operator_loop();
-  SimulatedNetwork network(cluster->get_fabric(), loop, {"released", "storage"});
-  RpcServer server(loop);
-  server.register_method<proto::ReadFrozenChunkRequest, proto::FrozenBlocks>(
-      {"host"}, [this](const PeerIdentity& /*peer*/, const auto& request) {
-        return Future<Result<Message<proto::FrozenBlocks>>>::make_ready(read_chunk(request.body));
-      });
-  server.start(*network.listen("released:1"));
-  proto::FreezeRecord::Source& source = *freeze.add_sources();
-  source.set_node_name("released");
-  source.set_address("released:1");
-  proto::FreezeRecord::Variant& variant = *freeze.mutable_groups(0)->add_variants();
-  variant.set_is_complete(true);
-  variant.add_source_indexes(0);
-  proto::ImageRecord image;
-  image.set_format_version(kRecordFormatVersion);
-  image.set_is_complete(true);
-  image.mutable_image()->set_id(unlisted_id);
-  image.mutable_image()->set_name("base");
-  image.mutable_image()->set_size_bytes(std::uint64_t{4} * kChunkBlockCount * kBlockSize);
-  image.mutable_image()->set_stripe_exponents("\x02");
-
-  start_conversion({make_image_key("base"), image.SerializeAsString()});
-  simulator.run_for(30s);
+  convert_image();
 
   const auto duplicates = std::ranges::unique(read_chunk_indexes);
   read_chunk_indexes.erase(duplicates.begin(), duplicates.end());
   EXPECT_THAT(read_chunk_indexes, testing::ElementsAre(0, 1, 2, 3));
+}
+
+TEST_F(ConversionTest, ChunksAfterALostBlockAreFreed) {
+  has_lost_block = true;
+  convert_image();
+  ASSERT_THAT(read_chunk_indexes, testing::Contains(3));
+  expect_at_least("is_any_chunk_released", is_object_released(unlisted_id) ? 1 : 0, 1,
+                  ExpectedFailure{.regression_limit = 0});
 }
 
 TEST_F(ConversionTest, UnlistedReplicaOfARestoredMapCountsOnlyOnceTheListedNodesAreRemoved) {
