@@ -13,3 +13,4 @@ Independent testers (models) noted these by reading. One needed a change.
 | An old replica learns no deleted ranges in a rolling upgrade | By reading: every round includes a new replica, whose tombstone fails it. The old one keeps the space until it is upgraded and exchanges ranges |
 | A unit of another index is erased before its successor is written | By reading: no reader or rebuild can use that unit, and the sources of its successor stay. On an outgoing drive, such a unit still enters the listing, so a stripe that only it has is reported as lost and blocks the release |
 | `PieceRead` never asks a member again, or gives up on slow links | Both were fixed before: it retries missing members, and waits for a drive's table (`HostWithAnOldTableOnSlowLinksFindsMovedUnits`) |
+| A restarted drive copies a deleted stripe back, and a rebuild copies a wrong page of its only source (K82) | By reading, neither loses data or answers wrongly. The stripe takes space until the next checkpoint excludes it. The copy is marked as damaged, readers reject the page, and a verified unit replaces it |

@@ -17,3 +17,5 @@ a group with lost units as waiting for its silent members; before, it did so onl
 **Cost.** One protocol field, and two reads for each page of a damaged unit that moves.
 
 **Limits.** The drive stays if one of its pages differs from the replacement's, or if its wholly unreadable unit is the last sign of the loss. A lost stripe still blocks a drain that narrows the code.
+An independent tester (a model; part: the core) showed the first limit with `corrupt_page_blocks_drain_without_reason`, and `status` now names it. A vote of the other members would be unsafe,
+since a repair by rows may have copied a wrong page from one to another. `CorruptPageOfALostStripeDelaysNoDrain` is an expected failure.

@@ -18,3 +18,4 @@ then every machine has the same bytes in both. A must rebuild onto the new disks
 no machine has, which is the loss of several racks at once. The volumes wait, and serve again with the new disks.
 
 **Cost.** After the correction the groups list the old disks as outgoing, and the health is `critical` until `node abandon` or `drive remove` gives them up.
+A returning disk can also delay another rack's rebuild by up to a minute, as a new one does. By its log, that is why seed 4100661, one of 1,200, was not healthy within 60 s.

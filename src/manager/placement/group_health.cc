@@ -125,7 +125,8 @@ class HealthAssessor {
                             fmt::join(blocking_nodes_, " ")));
     add_problem(lost_count_, RedundancyLevel::kCritical,
                 "have stripes with too few reachable intact units; the logs of the storage nodes "
-                "name the volumes. Overwrite or discard their lost blocks, or delete them");
+                "name the volumes. Overwrite or discard their lost blocks, or delete them. Until "
+                "then a drive with a corrupt page of such a stripe cannot be drained");
     add_problem(unwritable_count_, RedundancyLevel::kCritical,
                 "have fewer than two reachable replicas of their roots, so destage waits");
     add_problem(degraded_unit_count_, RedundancyLevel::kDegraded, "lack verified units");

@@ -1,6 +1,7 @@
 // What an operator can still do after a group has lost more than it tolerates.
 
 #include "server_fixture.h"
+#include "support/checkers/targets/target_check.h"
 
 namespace twinblk::stripe::testing {
 namespace {
@@ -68,6 +69,27 @@ TEST_F(DestroyedGroupTest, DrainKeepsTheOnlyRightPageOfADamagedStripe) {
     EXPECT_THAT(read_on_new_host({1, 1}), ElementsAre(8));
     EXPECT_EQ(count_groups(0), 0U);
   }
+}
+
+// The two others outvote its page, but a repair may have copied a wrong one between them.
+TEST_F(DestroyedGroupTest, CorruptPageOfALostStripeDelaysNoDrain) {
+  start_cluster({.server_count = 3, .server = {.scrub_interval = 2s}});
+  expect_completion(holder_->commit_extents({make_extent({0, 1}, 7), make_extent({1, 1}, 8)}), 1s);
+  for (std::size_t index = 0; index < 3; ++index) {
+    get_device(index).make_block_unreadable(find_stamp(index, 7).front());
+  }
+  corrupt_stamp(0, 8);
+  get_simulator().run_for(10s);
+  cluster_->add_server(0);
+  get_server(0).record.set_is_draining(true);
+  get_simulator().run_for(60s);
+  EXPECT_THAT(cluster_->check_redundancy().problems, Contains(HasSubstr("cannot be drained")));
+  expect_at_most("undrained_group_count", count_groups(0), 0,
+                 ExpectedFailure{.regression_limit = 1});
+  write_blocks({0, 1}, 9);
+  expect_completion(holder_->get_volume().collect_before_release(), 20s);
+  EXPECT_TRUE(poll_until([&] { return count_groups(0) == 0; }, 60s));
+  expect_recovery({9, 8});
 }
 
 TEST_F(DestroyedGroupTest, SurvivingUnitsOfLostStripesMoveAndTheHealthNamesTheLoss) {
