@@ -51,7 +51,7 @@ class RootService final : public ServerService {
   template <typename Response, typename Request>
   Future<Result<Message<Response>>> serve_request(const PeerIdentity& peer, Request request) {
     constexpr bool kIsUpdate = std::is_same_v<Request, proto::UpdateRootRequest>;
-    const proto::RootReplicaAddress address = request.replica();
+    const proto::RootReplicaAddress& address = request.replica();
     const bool is_relayed = address.relay_drive_id() != 0;
     const DriveId drive_id{is_relayed ? address.relay_drive_id() : address.drive_id()};
     const auto entry = replicas_.find({drive_id, GroupId{address.group_id()}});

@@ -98,7 +98,7 @@ Future<Result<Buffer>> TailStore::read_run(StripePointer stripe, PageRun run, Tr
 Future<Result<Buffer>> TailStore::call_members(UnitGroup group, StripePointer stripe, PageRun run) {
   auto& members = group.members;
   std::ranges::rotate(members, members.begin() + context_.loop.generate_random() % members.size());
-  std::ranges::stable_partition(members, [this](const UnitLocation& member) {
+  std::ranges::partition(members, [this](const UnitLocation& member) {
     return !context_.groups.find_drive(member.drive_id)->is_suspended();
   });
   CallProgress progress;
