@@ -10,4 +10,4 @@
 The first three have [two causes](refused-volume-cannot-be-detached.md).
 
 3100287 was the checker's error. storage0 was paused and evicted at 15.7 s, the three other nodes were wiped at 17.6 s, and the operator abandoned them. The only surviving root
-was thus below its anchor, and the refusal is right. The checker now accepts that refusal in the seeds that destroy groups, as it did that of a missing root.
+was thus below its anchor, and the refusal is right. The checker now accepts that refusal only once the seed has wiped at least two storage nodes for a `node abandon`.

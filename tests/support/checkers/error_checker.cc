@@ -92,8 +92,7 @@ bool ErrorChecker::is_permitted(const Status& error) const {
       absl::StrContains(std::string(error.get_message()), "its map has lost")) {
     return is_group_loss_permitted_;
   }
-  // The only drive that survives the loss of a root's group may have been evicted before it.
-  if (is_group_loss_permitted_ &&
+  if (is_outdated_root_permitted_ &&
       absl::StrContains(std::string(error.get_message()), "the drives of root group_id")) {
     return true;
   }

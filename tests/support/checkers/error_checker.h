@@ -21,6 +21,8 @@ class ErrorChecker {
   void set_damaged_node(const SimulatedNode* node) { damaged_node_ = node; }
   // Every device of a placement group may be absent from now on.
   void permit_group_loss() { is_group_loss_permitted_ = true; }
+  // Two replicas of a root may have been destroyed while the third was evicted.
+  void permit_outdated_root() { is_outdated_root_permitted_ = true; }
   // Both copies of a write log may be lost from now on.
   void permit_log_loss() { is_log_loss_permitted_ = true; }
 
@@ -38,6 +40,7 @@ class ErrorChecker {
   SimulatedCluster& cluster_;
   const SimulatedNode* damaged_node_ = nullptr;
   bool is_group_loss_permitted_ = false;
+  bool is_outdated_root_permitted_ = false;
   bool is_log_loss_permitted_ = false;
   std::map<const SimulatedNode*, std::weak_ptr<NodeProcess>> processes_;  // At the last sample.
   std::deque<Sample> samples_;                                            // Newest first.

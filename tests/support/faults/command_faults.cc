@@ -89,6 +89,9 @@ Future<> FaultInjector::run_storage_destruction() {
         tasks_.add_task(wipe_device(*node));
       }
     }
+    if (destroyed_node_names_.size() >= 2) {
+      error_checker_.permit_outdated_root();
+    }
     co_await loop_.sleep_for(random_.generate_duration(0s, max_fault_duration_));
     std::ignore = co_await abandon_lost_groups(10s);
   }
