@@ -106,7 +106,8 @@ Two hosts have no witness, so only the high-water marks in etcd remained, which 
 witness was down. The owner now stores such commits as the root's acknowledged sequence, which recovery already compares with
 the log. The arithmetic above does not apply, since only small clusters and the volumes of one failed host do it. It costs a
 busy volume ten root commits a second, and leaves about 100 ms, or 1 s after a witness falls silent. The tests are
-`RootDetectsTheRollbackInAClusterOfTwoHosts` and `RootDetectsTheRollbackWhileTheWitnessIsDown`.
+`RootDetectsTheRollbackInAClusterOfTwoHosts` and `RootDetectsTheRollbackWhileTheWitnessIsDown`. Unlike a witness host, the root is not
+overruled by `--accept-rollback-risk`: a survivor that lacks an acknowledged write stays refused, and only a salvage remains.
 
 A witness that received a commit and returns empty still leaves up to 10 s; `EmptiedWitnessTest` is an expected failure.
 `LostWitnessTest` shows that this run has the bytes of a power loss that one cache device did not survive. So no rule of

@@ -22,8 +22,16 @@ chunk was freed; it is now listed. That change has no test. A snapshot never rea
 **Test.** `DamagedMapTest.RemainingState*` and `StripesAloneYieldTheContentsAtAnyTime`;
 `LostMetadataSalvageTest.CopyHasTheBlocksOfALostCheckpoint` and `CopyHasTheCodedStripesOfADestroyedRoot`.
 
-**Cost.** The search reads one whole unit of each stripe that it visits. Such a copy has `has_outdated_blocks`: a block
-whose last write was in a lost stripe can have earlier contents, where it used to be zeroed with all the others.
+**Cost.** The search reads one whole unit of each stripe that it visits.
+
+## The fix returned unlisted wrong blocks
+
+An independent tester (a model) measured it with `lead_lost_checkpoint_salvage`: of 2,048 blocks, 484 had reverted data and 84
+discarded data. Only `has_outdated_blocks` said so, while the earlier salvage had listed those blocks. No release had it.
+Without the checkpoint or the root, the salvage now copies what it finds and also lists every block that is not from the log.
+`DiscardedBlockOfALostCheckpointIsListed` is the test.
+
+It also read that a salvage could share the older cached state of a running `volume check`. Each now loads its own. That has no test.
 
 ## What remains
 

@@ -29,8 +29,11 @@ std::string format_unreadable_ranges(const Volume& volume) {
     return "";
   }
   std::string text = fmt::format(
-      "{} of {} had no intact replica. The salvage stored zeroes instead, in these ranges:\n",
-      format_size(volume.unreadable_bytes()), volume.salvaged_from());
+      "{} of {} had no intact replica{}, in these ranges:\n",
+      format_size(volume.unreadable_bytes()), volume.salvaged_from(),
+      volume.has_outdated_blocks()
+          ? " or map. The salvage stored zeroes, or unverified contents that may be older"
+          : ". The salvage stored zeroes instead");
   for (const UnreadableRange& range : volume.unreadable_ranges()) {
     text +=
         fmt::format("  offset_bytes={} size_bytes={}\n", range.offset_bytes(), range.size_bytes());

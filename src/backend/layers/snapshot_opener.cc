@@ -367,6 +367,10 @@ class SnapshotLayers final : public PayerVolume {
 };
 
 std::shared_ptr<SnapshotLayers> SnapshotOpener::find_or_open_layers(SnapshotAddress address) {
+  // Unlike a snapshot, that state changes, and each caller needs the current one.
+  if (address.snapshot_id == kRemainingStateId) {
+    return std::make_shared<SnapshotLayers>(*this, address);
+  }
   std::shared_ptr<SnapshotLayers> layers = layers_[address].lock();
   if (!layers) {
     layers = std::make_shared<SnapshotLayers>(*this, address);

@@ -4,6 +4,7 @@
 
 #include "backend/layers/clone_volume.h"
 #include "backend/root/root_client.h"
+#include "backend/volume/format/stripe_reader.h"
 #include "backend/volume/map_loader.h"
 #include "backend/volume/rootless_volume.h"
 #include "base/probe.h"
@@ -101,6 +102,7 @@ struct SourceState {
   // No lease holder can add the snapshot that a clone needs.
   bool needs_full_copy = false;
   std::unique_ptr<BackendVolume> stripes;  // What remains for a full copy, if anything does.
+  bool is_checkpoint_lost = false;
   WrappedKeys inherited_keys;  // Without a root: those of the parent that `stripes` includes.
 };
 
@@ -325,14 +327,19 @@ Future<Status> open_remaining_stripes(Operation& operation, const proto::VolumeR
                                       SourceState& state) {
   ManagerContext& context = operation.context;
   const VolumeId volume_id{source.id()};
-  if (state.root) {
-    state.stripes = open_snapshot(context, {volume_id, source.root_group_id(), kRemainingStateId});
-    co_return Status();
-  }
   operation.pending_step =
       fmt::format("the search for the stripes of volume {} is incomplete", source.name());
   SnapshotAccess& access = context.volume_roots->get_snapshot_access();
   auto store = access.stripe_client.open_store(volume_id, Epoch{0});
+  if (state.root) {
+    state.stripes = open_snapshot(context, {volume_id, source.root_group_id(), kRemainingStateId});
+    if (const std::optional<stripe::StoredStripe> stripe = stripe::get_checkpoint(*state.root)) {
+      const Result<stripe::LoadedCheckpoint> checkpoint =
+          co_await stripe::read_checkpoint(*store, stripe->pointer, stripe::Traffic::kGuestRead);
+      state.is_checkpoint_lost = !checkpoint.is_ok();
+    }
+    co_return Status();
+  }
   store->set_rate({source.paid_iops(), source.weight()});
   auto opening = stripe::open_rootless_volume(context.loop, std::move(store),
                                               open_root_register(context, source),
@@ -379,7 +386,7 @@ Future<Status> complete_full_copy(Operation& operation, const proto::VolumeRecor
   salvage.set_has_outdated_blocks(state.stripes || log.has_gap());
   RemainingContents contents{
       .stripes = state.stripes.get(),
-      .has_root = state.root.has_value(),
+      .is_verified = state.root && !state.is_checkpoint_lost,
       .log = log,
       .keys = list_source_keys(source, state),
       .block_count = divide_rounding_up(target.get_record().size_bytes(), kBlockSize)};

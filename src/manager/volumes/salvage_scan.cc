@@ -116,12 +116,11 @@ class SalvageScan {
     co_return state.get_status();
   }
 
-  bool is_root_lost() const { return remaining_ && !remaining_->has_root; }
+  bool is_unverified_copy() const { return remaining_ && !remaining_->is_verified; }
 
-  // Without a root, nothing shows what a block outside the log and the stripes held.
   void skip_to_block(std::uint64_t block) {
     const std::uint64_t first = name_.salvage().verified_block_count();
-    if (is_root_lost() && first < block) {
+    if (is_unverified_copy() && first < block) {
       append_unreadable_ranges({{first, block - first}}, *name_.mutable_salvage());
     }
   }
@@ -241,10 +240,12 @@ class SalvageScan {
     CO_RETURN_IF_ERROR(log_extents);
     const auto is_unreadable = [this](const Extent& extent) {
       const std::uint32_t key_id = extent.data.key_id;
-      return extent.is_lost || (extent.is_unwritten && is_root_lost()) ||
-             (key_id != 0 &&
-              std::ranges::count(remaining_->keys, key_id, &proto::WrappedKey::id) == 0);
+      return extent.is_lost || (key_id != 0 && std::ranges::count(remaining_->keys, key_id,
+                                                                  &proto::WrappedKey::id) == 0);
     };
+    if (is_unverified_copy()) {
+      unreadable.push_back(batch);
+    }
     for (const Extent& extent : extents) {
       if (is_unreadable(extent)) {
         unreadable.push_back(extent.range);

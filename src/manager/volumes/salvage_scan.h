@@ -15,7 +15,9 @@ Future<Status> replace_unreadable_blocks(Operation& operation, NamedVolume& targ
 // What remains of a volume whose root or map is lost.
 struct RemainingContents {
   BackendVolume* stripes = nullptr;  // Null if none is usable.
-  bool has_root = false;  // Otherwise a block that `stripes` lacks may have had any contents.
+  // False without the root or the checkpoint. Nothing then proves that a block of `stripes` is
+  // current, so it is copied and also listed as unreadable.
+  bool is_verified = false;
   SalvagedLog& log;
   WrappedKeys keys;
   std::uint64_t block_count = 0;

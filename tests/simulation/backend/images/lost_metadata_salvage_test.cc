@@ -305,6 +305,22 @@ TEST_F(LostMetadataSalvageTest, PageThatIsCorruptOnAllDrivesIsListedWithoutAnAba
   EXPECT_EQ(copy->unreadable_bytes(), kBlockSize);
 }
 
+TEST_F(LostMetadataSalvageTest, DiscardedBlockOfALostCheckpointIsListed) {
+  start_cluster({0, 64});
+  apply_command(&Manager::destage_volume, "source");
+  write_blocks("source", {5, 1}, 0);
+  write_checkpoint();
+  write_blocks("source", {0, 1}, 2);
+  corrupt_pages(read_source_root().checkpoint().last_page_checksum());
+  restart_owner();
+  simulator.run_for(20s);
+  const Result<admin::v1::Volume> copy = salvage_volume();
+  ASSERT_OK(copy.get_status());
+  ASSERT_EQ(copy->unreadable_ranges_size(), 1);
+  EXPECT_EQ(copy->unreadable_ranges(0).offset_bytes(), kBlockSize);
+  EXPECT_EQ(copy->unreadable_ranges(0).size_bytes(), 16 * kMiB - kBlockSize);
+}
+
 TEST_F(LostMetadataSalvageTest, CopyHasTheBlocksOfALostCheckpoint) {
   start_cluster({0, 64});
   write_checkpoint();
@@ -313,7 +329,8 @@ TEST_F(LostMetadataSalvageTest, CopyHasTheBlocksOfALostCheckpoint) {
   simulator.run_for(20s);
   const Result<admin::v1::Volume> copy = salvage_volume();
   ASSERT_OK(copy.get_status());
-  EXPECT_EQ(copy->unreadable_bytes(), 16 * kMiB - 64 * kBlockSize);
+  // Nothing proves that the found blocks are current.
+  EXPECT_EQ(copy->unreadable_bytes(), 16 * kMiB);
   attach_volume("copy", "host1");
   EXPECT_EQ(read_blocks("copy", {0, 64}), 1);
 }
@@ -336,7 +353,7 @@ TEST_F(LostMetadataSalvageTest, CopyHasTheCodedStripesOfADestroyedRoot) {
   const Result<admin::v1::Volume> copy = salvage_volume();
   ASSERT_OK(copy.get_status());
   EXPECT_TRUE(copy->has_outdated_blocks());
-  ASSERT_GT(copy->unreadable_ranges_size(), 0);
+  EXPECT_EQ(copy->unreadable_bytes(), 16 * kMiB - kBlockSize);
   attach_volume("copy", "host1");
   for (std::uint64_t index = 1; index <= kStripeCount; ++index) {
     EXPECT_EQ(read_blocks("copy", {index * 256, kStripeBlockCount}), 2);
