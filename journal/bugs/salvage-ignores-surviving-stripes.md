@@ -29,7 +29,8 @@ chunk was freed; it is now listed. That change has no test. A snapshot never rea
 An independent tester (a model) measured it with `lead_lost_checkpoint_salvage`: of 2,048 blocks, 484 had reverted data and 84
 discarded data. Only `has_outdated_blocks` said so, while the earlier salvage had listed those blocks. No release had it.
 Without the checkpoint or the root, the salvage now copies what it finds and also lists every block that is not from the log.
-`DiscardedBlockOfALostCheckpointIsListed` is the test.
+After a lost commit it lists the blocks that only the search finds. The tests are `DiscardedBlockOfALostCheckpointIsListed` and
+`BlockOfACommitBeforeTheLostOneIsCopiedAndListed`.
 
 It also read that a salvage could share the older cached state of a running `volume check`. Each now loads its own. That has no test.
 

@@ -4,7 +4,7 @@
 
 #include "backend/layers/clone_volume.h"
 #include "backend/root/root_client.h"
-#include "backend/volume/format/stripe_reader.h"
+#include "backend/volume/map/damaged_map.h"
 #include "backend/volume/map_loader.h"
 #include "backend/volume/rootless_volume.h"
 #include "base/probe.h"
@@ -102,7 +102,7 @@ struct SourceState {
   // No lease holder can add the snapshot that a clone needs.
   bool needs_full_copy = false;
   std::unique_ptr<BackendVolume> stripes;  // What remains for a full copy, if anything does.
-  bool is_checkpoint_lost = false;
+  std::vector<BlockRange> unverified_ranges{stripe::kAllBlocks};  // Of `stripes`.
   WrappedKeys inherited_keys;  // Without a root: those of the parent that `stripes` includes.
 };
 
@@ -333,11 +333,12 @@ Future<Status> open_remaining_stripes(Operation& operation, const proto::VolumeR
   auto store = access.stripe_client.open_store(volume_id, Epoch{0});
   if (state.root) {
     state.stripes = open_snapshot(context, {volume_id, source.root_group_id(), kRemainingStateId});
-    if (const std::optional<stripe::StoredStripe> stripe = stripe::get_checkpoint(*state.root)) {
-      const Result<stripe::LoadedCheckpoint> checkpoint =
-          co_await stripe::read_checkpoint(*store, stripe->pointer, stripe::Traffic::kGuestRead);
-      state.is_checkpoint_lost = !checkpoint.is_ok();
-    }
+    const auto root_register = open_root_register(context, source);
+    stripe::VolumeContext volume(context.loop, *store, *root_register,
+                                 {.volume_id = volume_id, .memory = access.memory}, *state.root);
+    Result<std::vector<BlockRange>> ranges = co_await stripe::find_unverified_ranges(volume);
+    CO_RETURN_IF_ERROR(ranges);
+    state.unverified_ranges = *std::move(ranges);
     co_return Status();
   }
   store->set_rate({source.paid_iops(), source.weight()});
@@ -386,7 +387,7 @@ Future<Status> complete_full_copy(Operation& operation, const proto::VolumeRecor
   salvage.set_has_outdated_blocks(state.stripes || log.has_gap());
   RemainingContents contents{
       .stripes = state.stripes.get(),
-      .is_verified = state.root && !state.is_checkpoint_lost,
+      .unverified_ranges = state.unverified_ranges,
       .log = log,
       .keys = list_source_keys(source, state),
       .block_count = divide_rounding_up(target.get_record().size_bytes(), kBlockSize)};

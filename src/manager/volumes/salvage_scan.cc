@@ -116,13 +116,17 @@ class SalvageScan {
     co_return state.get_status();
   }
 
-  bool is_unverified_copy() const { return remaining_ && !remaining_->is_verified; }
+  Ranges list_unverified_parts(BlockRange range) const {
+    const Ranges whole(1, range);
+    return remaining_ && range.count > 0
+               ? subtract_ranges(whole, subtract_ranges(whole, remaining_->unverified_ranges))
+               : Ranges();
+  }
 
   void skip_to_block(std::uint64_t block) {
     const std::uint64_t first = name_.salvage().verified_block_count();
-    if (is_unverified_copy() && first < block) {
-      append_unreadable_ranges({{first, block - first}}, *name_.mutable_salvage());
-    }
+    append_unreadable_ranges(list_unverified_parts({first, block - std::min(first, block)}),
+                             *name_.mutable_salvage());
   }
 
   // Also stores the name record, so that the next commit of any other attempt fails.
@@ -243,9 +247,7 @@ class SalvageScan {
       return extent.is_lost || (key_id != 0 && std::ranges::count(remaining_->keys, key_id,
                                                                   &proto::WrappedKey::id) == 0);
     };
-    if (is_unverified_copy()) {
-      unreadable.push_back(batch);
-    }
+    std::ranges::copy(list_unverified_parts(batch), std::back_inserter(unreadable));
     for (const Extent& extent : extents) {
       if (is_unreadable(extent)) {
         unreadable.push_back(extent.range);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "backend/api/layered_volume.h"
 #include "manager/keys/root_keys.h"
 #include "manager/volumes/salvaged_log.h"
@@ -15,9 +17,9 @@ Future<Status> replace_unreadable_blocks(Operation& operation, NamedVolume& targ
 // What remains of a volume whose root or map is lost.
 struct RemainingContents {
   BackendVolume* stripes = nullptr;  // Null if none is usable.
-  // False without the root or the checkpoint. Nothing then proves that a block of `stripes` is
-  // current, so it is copied and also listed as unreadable.
-  bool is_verified = false;
+  // Nothing proves that `stripes` has their current contents, so they are copied and also listed as
+  // unreadable, unless the log has them.
+  std::vector<BlockRange> unverified_ranges;
   SalvagedLog& log;
   WrappedKeys keys;
   std::uint64_t block_count = 0;

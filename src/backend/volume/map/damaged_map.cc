@@ -6,6 +6,7 @@
 #include "backend/api/layered_volume.h"
 #include "backend/volume/map/map_loading_steps.h"
 #include "backend/volume/map/stripe_search.h"
+#include "base/block_ranges.h"
 #include "base/probe.h"
 
 namespace twinblk::stripe {
@@ -160,6 +161,31 @@ Future<Status> load_remaining_state(VolumeContext& context) {
     parts->chain.records = *std::move(records);
   }
   co_return co_await adopt_parts(context, *std::move(parts), /*is_for_salvage=*/true);
+}
+
+Future<Result<std::vector<BlockRange>>> find_unverified_ranges(VolumeContext& context) {
+  const Result<MapParts> parts = co_await read_named_parts(context);
+  CO_RETURN_IF_ERROR(parts);
+  std::vector<BlockRange> ranges;
+  if (parts->is_checkpoint_lost) {
+    ranges.push_back(kAllBlocks);
+  } else if (!parts->chain.status.is_ok()) {
+    const std::optional<StripeId> last_id = find_last_lost_id(context.root, *parts);
+    Result<std::vector<LoadedCommitRecord>> records =
+        co_await search_records(context.store, parts->checkpoint, parts->chain.records, last_id);
+    CO_RETURN_IF_ERROR(records);
+    records->resize(records->size() - parts->chain.records.size());
+    Overlay no_entries;
+    const ReplayedEntries entries =
+        co_await replay_records(context, *records, std::move(no_entries));
+    if (!is_loss(entries.status)) {
+      CO_RETURN_IF_ERROR(entries.status);
+    }
+    for (const MapEntry& entry : entries.overlay.list_entries(kAllBlocks)) {
+      ranges.push_back(entry.get_range());
+    }
+  }
+  co_return merge_ranges(std::move(ranges));
 }
 
 Future<Result<bool>> load_state_without_root(VolumeContext& context) {

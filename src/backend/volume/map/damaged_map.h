@@ -11,7 +11,11 @@ Future<Status> load_damaged_map(VolumeContext& context);
 // The same for a salvage, whose catalog has only kRemainingStateId. It also uses the stripes that
 // no pointer leads to. A block whose last write is in a lost stripe may have any earlier contents.
 Future<Status> load_remaining_state(VolumeContext& context);
-// The same for a volume without a root. Returns false if none of its stripes is usable.
+// Returns the blocks that load_remaining_state() may take from such stripes, and all blocks if the
+// checkpoint is lost. Nothing proves that they are current. It does not load the map.
+Future<Result<std::vector<BlockRange>>> find_unverified_ranges(VolumeContext& context);
+// As load_remaining_state(), for a volume without a root. Returns false if none of its stripes is
+// usable.
 Future<Result<bool>> load_state_without_root(VolumeContext& context);
 
 }  // namespace twinblk::stripe

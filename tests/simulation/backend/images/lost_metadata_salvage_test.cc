@@ -305,6 +305,25 @@ TEST_F(LostMetadataSalvageTest, PageThatIsCorruptOnAllDrivesIsListedWithoutAnAba
   EXPECT_EQ(copy->unreadable_bytes(), kBlockSize);
 }
 
+// The lost commit may have overwritten, discarded or reverted the block.
+TEST_F(LostMetadataSalvageTest, BlockOfACommitBeforeTheLostOneIsCopiedAndListed) {
+  start_cluster({0, 64});
+  write_checkpoint();
+  for (const std::uint64_t block : {20U, 30U}) {
+    write_blocks("source", {block, 1}, 2);
+    apply_command(&Manager::destage_volume, "source");
+  }
+  ASSERT_NO_FATAL_FAILURE(corrupt_last_commit_record());
+  restart_owner();
+  simulator.run_for(20s);
+  const Result<admin::v1::Volume> copy = salvage_volume();
+  ASSERT_OK(copy.get_status());
+  ASSERT_EQ(copy->unreadable_bytes(), kBlockSize);
+  EXPECT_EQ(copy->unreadable_ranges(0).offset_bytes(), 20 * kBlockSize);
+  attach_volume("copy", "host1");
+  EXPECT_EQ(read_blocks("copy", {20, 1}), 2);
+}
+
 TEST_F(LostMetadataSalvageTest, DiscardedBlockOfALostCheckpointIsListed) {
   start_cluster({0, 64});
   apply_command(&Manager::destage_volume, "source");
