@@ -24,6 +24,7 @@ class MaintenanceScheduler {
  private:
   Future<> run_maintenance();
   Future<> wait_for_step();
+  Duration compute_commit_interval() const;
   // Completes at `deadline`, or when the store's policy allows more collection than `known`.
   Future<> wait_for_policy_change(StorePolicy known, TimePoint deadline);
   // These return false if there is nothing to do.
@@ -44,6 +45,7 @@ class MaintenanceScheduler {
   bool has_own_checkpoint_ = false;
   bool was_last_step_checkpoint_ = false;
   std::uint64_t max_round_block_count_;
+  TimePoint commit_time_ = TimePoint::min();  // When the latest commit was admitted.
   TimePoint checkpoint_time_;
   TimePoint interval_end_time_;
   std::uint64_t interval_start_block_count_ = 0;
@@ -52,6 +54,7 @@ class MaintenanceScheduler {
   // Of a round without gain. No other starts until the interval ends or the policy changes.
   std::optional<StorePolicy> paused_policy_;
   std::optional<TimePoint> space_retry_time_;  // Set if the last round found no space.
+  std::uint64_t no_space_round_count_ = 0;     // Since the last round that fitted.
   Backoff space_backoff_{std::chrono::milliseconds(100), std::chrono::seconds(8)};
   bool is_collection_deferred_ = false;  // The throttle has refused the last round.
   std::uint32_t release_count_ = 0;      // Of calls in progress.
