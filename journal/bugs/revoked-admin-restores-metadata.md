@@ -8,6 +8,7 @@ Two independent testers (models) found these: `revoked_admin_restores_metadata.p
 | A revoked administrator restored the metadata through a manager that was down during the revocation | The call was checked against that manager's stored list | While etcd needs a restore, shard 0 of each node sends the newer of its stored list and its replica's, with each report and after each refused request. The restore checks its callers before it writes a plan, and drops the backup of a revoked one |
 | A refusal reinstated every name that was revoked since the backup | The backup's record got a new revision, and replaced the nodes' lists | A restore adds the newest list that the manager or a node has |
 | After that fix, a lift dropped a name that was revoked during the refusal, if etcd was lost again (`lift_drops_revocation_of_refusal.py`) | The command's mark was lost with etcd | The names of a list that follows an open refusal are marked again |
+| A lift waited for good for a node that the backup had revoked, and that was reinstated later (`lift_waits_for_revoked_node.py`) | The refusal revoked it again, so it could not report | The restoring manager accepts it once the other nodes verify a former history that has reinstated it. If its own replica is needed for that, `--lost-node` remains the only way |
 | A restarted node served with its stored list until its first poll | The poll ran beside the start | The response to its registration has the list |
 
 **Wrong guess.** The list seemed to need a manager's signature, since one node could lock out every administrator. But a
@@ -20,5 +21,5 @@ backup stays revoked until the lift, and for good if etcd is lost again before i
 earlier release revoked during a refusal of this one. If every node that knows of a revocation is silent, `--lost-node` gives it up.
 
 **Tests.** `test_manager_that_missed_a_revocation_refuses_the_name_on_an_emptied_etcd`,
-`test_refusal_keeps_a_revocation_that_one_node_has_stored` and
+`test_refusal_keeps_a_revocation_that_one_node_has_stored`, `test_lift_admits_a_host_that_the_refusal_has_revoked_again` and
 `ControlServiceTest.RegistrationDeliversTheRevocationsThatTheNodeHasMissed`.

@@ -331,6 +331,62 @@ Result<RestorePlan> MetadataRestorer::make_plan(const Command& command,
                        .lost_object = generation.lost_object()});
 }
 
+Result<RestorePlan> MetadataRestorer::make_former_plan(const RestoreSource& source,
+                                                       Evidence evidence,
+                                                       std::set<std::string> absent_nodes) const {
+  const RestoreSources& sources = session_->sources;
+  return plan_restore(
+      {.source = source,
+       .reports = sources.get_reports(evidence),
+       .lost_nodes = std::move(absent_nodes),
+       .restore_id = session_->generation.restore_id(),
+       .has_every_confirmed_command = sources.has_every_confirmed_command(source, evidence),
+       .discarded = sources.list_discarded_records(source)});
+}
+
+// A refusal may have revoked a node again, whose report its lift needs. This manager accepts that
+// node once the other nodes have verified that the lift reinstates it.
+void MetadataRestorer::admit_reinstated_nodes(const Command& command) const {
+  const RestoreSources& sources = session_->sources;
+  const RestoreSource* current = sources.select_source(Evidence::kCurrent);
+  if (current == nullptr || sources.get_refusals().empty() || !session_->needed_replicas.empty()) {
+    return;
+  }
+  const Evidence evidence{sources.get_refusals().back().restore_id()};
+  const RestoreSource* former = sources.select_source(evidence);
+  if (former == nullptr || !sources.get_refusals().back().has_marked_commands()) {
+    return;
+  }
+  const auto former_record =
+      parse_record<proto::RevocationRecord>(find_snapshot_entry(former->snapshot, kRevocationsKey));
+  if (!former_record.is_ok()) {
+    return;
+  }
+  const std::set<std::string> former_names = list_revoked_names(*former_record);
+  std::set<std::string> revoked_names = list_revoked_names(revocations_->get_record());
+  std::set<std::string> absent_nodes = command.lost_nodes;
+  bool has_revoked_node = false;
+  for (const proto::NodeRecord& node : list_snapshot_nodes(former->snapshot)) {
+    const std::string& name = node.name();
+    const auto current_node = parse_record<proto::NodeRecord>(
+        find_snapshot_entry(current->snapshot, make_node_key(name)));
+    if (current_node.is_ok() && current_node->is_removed() && current_node->command_id() != 0) {
+      absent_nodes.insert(name);
+    } else if (is_reporting_node(node) && !former_names.contains(name) &&
+               !find_snapshot_entry(current->snapshot, make_revocation_update_key(name)).value &&
+               revoked_names.erase(name) > 0) {
+      absent_nodes.insert(name);
+      has_revoked_node |= !check_revocation({.name = name}).is_ok();
+    }
+  }
+  if (has_revoked_node) {
+    const Result<RestorePlan> plan = make_former_plan(*former, evidence, std::move(absent_nodes));
+    if (plan.is_ok() && plan->is_source_verified) {
+      set_revoked_names(std::move(revoked_names));
+    }
+  }
+}
+
 Result<FormerPlans> MetadataRestorer::make_former_plans(const Command& command,
                                                         const RestorePlan& plan) const {
   const RestoreSources& sources = session_->sources;
@@ -347,13 +403,7 @@ Result<FormerPlans> MetadataRestorer::make_former_plans(const Command& command,
     if (source == nullptr || !sources.list_needed_replicas(evidence).empty()) {
       continue;
     }
-    Result<RestorePlan> former_plan = plan_restore(
-        {.source = *source,
-         .reports = sources.get_reports(evidence),
-         .lost_nodes = absent_nodes,
-         .restore_id = session_->generation.restore_id(),
-         .has_every_confirmed_command = sources.has_every_confirmed_command(*source, evidence),
-         .discarded = sources.list_discarded_records(*source)});
+    Result<RestorePlan> former_plan = make_former_plan(*source, evidence, absent_nodes);
     // Only the former source may list a node that has not reported.
     if (former_plan.get_status().get_code() == ErrorCode::kTimeout) {
       return former_plan.get_status();
@@ -376,6 +426,7 @@ Future<Status> MetadataRestorer::finish_restore(const Command& command, Generati
   CO_RETURN_IF_ERROR(check_session_callers());
   update_needed_replicas(command);
   apply_source_revocations();
+  admit_reinstated_nodes(command);
   Result<RestorePlan> plan = make_plan(command, {});
   CO_RETURN_IF_ERROR(plan);
   const Result<FormerPlans> former_plans = make_former_plans(command, *plan);

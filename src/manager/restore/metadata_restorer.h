@@ -72,8 +72,11 @@ class MetadataRestorer {
   void apply_node_revocations(const proto::MetadataPosition& position,
                               const proto::MetadataEntry& revocations);
   void apply_source_revocations();
+  void admit_reinstated_nodes(const Command& command) const;
   Status check_session_callers();
   Result<RestorePlan> make_plan(const Command& command, const FormerPlans& former_plans) const;
+  Result<RestorePlan> make_former_plan(const RestoreSource& source, Evidence evidence,
+                                       std::set<std::string> absent_nodes) const;
   // Returns the verified ones, which may lift the refusals of `plan`.
   Result<FormerPlans> make_former_plans(const Command& command, const RestorePlan& plan) const;
   Future<Status> finish_restore(const Command& command, proto::GenerationRecord generation);

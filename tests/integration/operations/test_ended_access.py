@@ -33,6 +33,17 @@ def list_volume_names(cluster: LocalCluster) -> list[str]:
     return [volume["name"] for volume in cluster.run_json("volume", "list")]
 
 
+def has_stored_revocation(cluster: LocalCluster, node: str, name: str) -> bool:
+    return any(name.encode() in path.read_bytes()
+               for path in cluster.directory.glob(f"{node}/*/revocations.pb"))
+
+
+def start_before_manager(cluster: LocalCluster, names: list[str]) -> None:
+    """With a running manager, the start of a node would wait until a restore admits it."""
+    for name in (*names, "manager0"):
+        cluster.start_node(name)
+
+
 def test_manager_that_missed_a_revocation_executes_no_call(unstarted_cluster: LocalCluster) -> None:
     cluster = unstarted_cluster
     cluster.start("--managers", 2)
@@ -58,8 +69,7 @@ def test_manager_keeps_its_revocations_when_it_restarts_on_an_emptied_etcd(
     cluster.create_volume(MIB)
     config = create_client_config(cluster, "former", "admin")
     cluster.run("certificate", "revoke", "former")
-    wait_until(lambda: any(b"former" in path.read_bytes() for path in
-                           cluster.directory.glob("manager0/*/revocations.pb")), "it is stored", 30)
+    wait_until(lambda: has_stored_revocation(cluster, "manager0", "former"), "it is stored", 30)
     cluster.kill_nodes(["etcd0", "manager0"])
     cluster.erase_data_directory("etcd0")
     cluster.start_node("etcd0")
@@ -103,8 +113,7 @@ def test_refusal_keeps_a_revocation_that_one_node_has_stored(
     backup_path = cluster.directory / "cluster.backup"
     cluster.run("metadata", "backup", backup_path)
     cluster.run("certificate", "revoke", "former")
-    wait_until(lambda: any(b"former" in path.read_bytes() for path in
-                           cluster.directory.glob(f"{holder}/*/revocations.pb")), "it is stored")
+    wait_until(lambda: has_stored_revocation(cluster, holder, "former"), "it is stored")
     names = list(cluster.get_nodes())
     cluster.kill_nodes(names)
     cluster.erase_data_directory("etcd0")
@@ -112,10 +121,37 @@ def test_refusal_keeps_a_revocation_that_one_node_has_stored(
         for path in cluster.directory.glob(pattern):
             if path.parent.parent.name != holder:
                 path.unlink()
-    for name in names:
-        cluster.start_node(name)
+    start_before_manager(cluster, [name for name in names if name != "manager0"])
     assert cluster.run_json("metadata", "restore", backup_path)["refused_volumes"]
     assert cluster.run_json("certificate", "list-revoked") == [{"name": "former"}]
+
+
+def test_lift_admits_a_host_that_the_refusal_has_revoked_again(cluster: LocalCluster) -> None:
+    cluster.create_volume(MIB)
+    backup_path = cluster.directory / "cluster.backup"
+    cluster.run("certificate", "revoke", "host2")
+    cluster.run("metadata", "backup", backup_path)
+    wait_until(lambda: has_stored_revocation(cluster, "manager0", "host2"), "it is stored")
+    cluster.run("certificate", "reinstate", "host2")
+    wait_until(lambda: not has_stored_revocation(cluster, "manager0", "host2"), "it is erased")
+    names = [name for name in cluster.get_nodes() if name.startswith("storage")]
+    cluster.kill_nodes([*names, "etcd0", "manager0"])
+    cluster.erase_data_directory("etcd0")
+    journals = {path: path.read_bytes()
+                for path in cluster.directory.glob("storage*/*/metadata-*.journal")}
+    for path in journals:
+        path.unlink()
+    start_before_manager(cluster, ["etcd0", *names])
+    assert cluster.run_json("metadata", "restore", backup_path)["refused_volumes"]
+    assert cluster.run_json("certificate", "list-revoked") == [{"name": "host2"}]
+
+    cluster.kill_nodes([*names, "manager0"])
+    for path, contents in journals.items():
+        path.write_bytes(contents)
+    start_before_manager(cluster, names)
+    lift = cluster.run_json("metadata", "restore", backup_path, "--timeout", "30s")
+    assert not lift["refused_volumes"]
+    assert cluster.run_json("certificate", "list-revoked") == []
 
 
 def test_manager_can_be_revoked(unstarted_cluster: LocalCluster) -> None:

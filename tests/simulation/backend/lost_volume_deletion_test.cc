@@ -1,5 +1,7 @@
 // A volume whose root or map is lost with its drives can still be detached and deleted.
 
+#include <gmock/gmock.h>
+
 #include "metadata/lease/lease_transitions.h"
 #include "support/checkers/targets/target_check.h"
 #include "support/cluster/scripted_fixture.h"
