@@ -25,6 +25,8 @@ The repository's parent directory must exist.
 
 The fix missed the usual case: the mount point stays as an empty directory, as the repository's path or its parent. A first backup
 now refuses an empty directory on which nothing is mounted, unless it has `--create`. The same test covers both paths, and failed
-before. A mount point that has other files, with its share absent, has the same bytes as a local directory that is to get its first
-backup. One needs an error and the other a repository, so `--no-create` remains. The script's share is a plain directory, so its first
+before. A mount point that has other files stays open, with the expected failure `absent_share_with_files_gets_a_repository`; only
+`--no-create` detects it. A claim that no fix exists was wrong, as a second reader (a model) showed: fstab, or a record of the URLs
+used before, can tell it from a local directory, and requiring `--create` for every new repository would end it. None was tried.
+The script's share is a plain directory, so its first
 backup now needs `--create`.

@@ -12,5 +12,8 @@ only after one has run.
 
 **Tests.** `CreationReusesNoDamagedObject` and `ResumedCreationReusesNoDamagedObject` failed before.
 
+A tester (a model) then read that a replacement which was killed before it deleted the damaged instance was never completed. A
+repeated creation now checks every instance; `RepeatedReplacementLeavesNoDamagedBackup` failed before.
+
 **Cost.** An incremental backup reads the volume's unchanged data from the repository, so it takes about as long as a `verify` of that
 backup, and causes that egress. It still reads only the changes from the cluster, and stores only those.

@@ -419,8 +419,12 @@ Result<CreationReport> find_or_write_backup(const Repository& repository, Snapsh
   const Result<Instances> instances = Instances::find_all(repository, source.get_description());
   RETURN_IF_ERROR(instances);
   if (!is_full && !instances->complete.empty()) {
-    const Result<bool> is_whole = has_all_objects(repository, instances->complete.back());
-    RETURN_IF_ERROR(is_whole);
+    // An interrupted replacement leaves a damaged lower instance, which only a writer may delete.
+    Result<bool> is_whole = true;
+    for (const StoredBackup& backup : instances->complete) {
+      is_whole = *is_whole ? has_all_objects(repository, backup) : is_whole;
+      RETURN_IF_ERROR(is_whole);
+    }
     if (*is_whole) {
       return CreationReport{.manifest = *instances->complete.back().manifest, .was_present = true};
     }

@@ -232,6 +232,19 @@ TEST_F(UnreliableStoreTest, RepeatedCreationReplacesADamagedBackup) {
   }
 }
 
+TEST_F(UnreliableStoreTest, RepeatedReplacementLeavesNoDamagedBackup) {
+  bool was_interrupted = true;
+  for (int index = 0; was_interrupted; ++index) {
+    reset_repository();
+    ++store_.objects[list_keys("data/").front()].back();
+    was_interrupted = run_interrupted(
+        index, [&] { std::ignore = create_numbered_backup(0); },
+        [] { return Status(ErrorCode::kIoError, "injected"); });
+    ASSERT_TRUE(create_numbered_backup(0).is_ok());
+    ASSERT_THAT(verify_backups(repository_, "", ignore_progress)->problems, IsEmpty()) << index;
+  }
+}
+
 TEST_F(UnreliableStoreTest, ReplacementThatFailsAtAnyRequestKeepsACompleteBackup) {
   bool was_interrupted = true;
   for (int index = 0; was_interrupted; ++index) {

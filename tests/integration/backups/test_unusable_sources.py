@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from isolated_cluster import IsolatedCluster
+from known_bugs import expect_known_bug
 from local_cluster import MIB, LocalCluster, Volume, run_program, wait_until
 from nbd_client import verify_bytes, write_bytes
 from test_backups import Repository
@@ -82,6 +83,25 @@ def test_backup_to_an_absent_share_fails(volume: Volume, scratch_directory: Path
             pipe.write(config)
         assert process.wait() == 1
     assert not any(share.iterdir())
+
+
+def test_backup_to_an_absent_share_whose_mount_point_has_a_file_fails(
+    volume: Volume, scratch_directory: Path
+) -> None:
+    share = scratch_directory / "share"
+    repository = Repository(volume.cluster, scratch_directory, f"file://{share}/site1")
+    name = f"{volume.name}@a"
+    volume.cluster.run("snapshot", "create", name)
+    share.mkdir()
+    repository.run_json("create", name, "--create")
+    share.rename(scratch_directory / "unmounted")
+    share.mkdir()
+    (share / "other").touch()
+    assert "no repository" in repository.get_error("create", name, "--no-create")
+    result = volume.cluster.run(
+        "backup", "create", name, *repository.options, expected_exit_code=None)
+    with expect_known_bug("absent_share_with_files_gets_a_repository"):
+        assert result.returncode == 1
 
 
 def test_backup_leaves_a_host_that_has_lost_the_storage_nodes(

@@ -204,7 +204,7 @@ def test_instance_starts_after_the_rollback_of_a_completed_migration(cinder: Cin
     volume_id = cinder.create_object("volume", size=1)
     source = cinder.create_attachment(volume_id, make_connector("host0"))
     destination = cinder.create_attachment(volume_id, make_connector("host1"))
-    write_bytes(destination["connection_info"]["nbd_uri"], b"migrated\n")
+    write_bytes(destination["connection_info"]["nbd_uri"], DATA)
     wait_until(lambda: cinder.get_report(volume_id)["migration_phase"] == "completed",
                "the migration completes")
     cinder.delete_attachment(destination)
@@ -214,7 +214,7 @@ def test_instance_starts_after_the_rollback_of_a_completed_migration(cinder: Cin
         report = cinder.get_report(volume_id)
         assert report["attached_host"] == "host0" and report["vhost_user_socket"] in domain
     cinder.wait_for_status("volume", volume_id, "in-use")
-    verify_bytes(report["nbd_uri"], b"migrated\n")
+    verify_bytes(report["nbd_uri"], DATA)
     cinder.delete_attachment(source)
     assert cinder.get_report(volume_id)["state"] == "detached"
 

@@ -54,7 +54,7 @@ def test_paused_guest_sees_growth_after_two_migrations(
             guest.run_migrate_command("--commit")
         guest.source.execute_qmp("cont")
         assert read_disk_size(guest.source) in (64 * MIB, GIB - 512, GIB)
-        wait_until(lambda: read_disk_size(guest.source) == GIB, "the guest sees the growth")
+        wait_until(lambda: read_disk_size(guest.source) == GIB, "the guest sees the growth", 5)
 
 
 def test_saved_guest_sees_growth_after_its_restore(
@@ -75,5 +75,5 @@ def test_saved_guest_sees_growth_after_its_restore(
         guest.wait_for_migration_status("completed")
         guest.execute_qmp("cont")
         assert read_disk_size(guest) in (64 * MIB, GIB - 512, GIB)
-        wait_until(lambda: read_disk_size(guest) == GIB, "the guest sees the new size")
+        wait_until(lambda: read_disk_size(guest) == GIB, "the guest sees the new size", 5)
     state_path.unlink()
