@@ -23,4 +23,5 @@ migration noticed.
 
 A host now keeps every ended export that has a guest, also after the volume's deletion. Both cases are in that test, and failed
 before. The restart stays open as `restart_hangs_fenced_guest`: the holder cannot tell an ended export from one that its new host
-has not opened yet, and a wrong guess would fail the requests of a live guest.
+has not opened yet, and a wrong guess would fail the requests of a live guest. A fix is left to try, as a second reader (a model)
+noted: the restarted host can tell once it has read the volume's record, and could then take the connection and fail its requests.
