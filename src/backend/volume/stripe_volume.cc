@@ -85,6 +85,10 @@ class OpenStripeVolume final : public StripeVolume {
     return continue_if_abandoned(commit_changes_alone(std::move(changes)));
   }
 
+  Future<Result<CommitState>> commit_acknowledged_sequence(Sequence sequence) override {
+    return continue_if_abandoned(raise_acknowledged_sequence(sequence));
+  }
+
   Future<Result<std::vector<BlockRange>>> find_inherited_ranges(BlockRange range) override {
     return reader_.find_inherited_ranges(range);
   }
@@ -223,6 +227,20 @@ class OpenStripeVolume final : public StripeVolume {
     co_return co_await commit_root_changes(context_, changes);
   }
 
+  Future<Result<CommitState>> raise_acknowledged_sequence(Sequence sequence) {
+    // The load reads the root, which must not change meanwhile.
+    Status status = co_await wait_for_map();
+    CO_RETURN_IF_ERROR(status);
+    const Semaphore::Permit permit = co_await context_.commit_mutex.acquire();
+    if (to_integer(sequence) > context_.root.acknowledged_sequence()) {
+      proto::Root root = context_.root;
+      root.set_acknowledged_sequence(to_integer(sequence));
+      status = co_await context_.publish_root(std::move(root));
+      CO_RETURN_IF_ERROR(status);
+    }
+    co_return get_commit_state();
+  }
+
   Future<Result<CommitState>> insert_base_extents(std::vector<Extent> extents) {
     const Semaphore::Permit permit = co_await base_mutex_.acquire();
     std::erase_if(extents, [](const Extent& extent) { return extent.is_unwritten; });
@@ -343,6 +361,9 @@ class OpenStripeVolume final : public StripeVolume {
   Future<Result<CommitState>> seal_and_commit(Sequence destaged_sequence,
                                               Sequence acknowledged_sequence,
                                               proto::RootChanges changes) {
+    // The size is no change of the catalog, and needs no commit record.
+    const std::uint64_t size_bytes = changes.size_bytes();
+    changes.clear_size_bytes();
     Result<Semaphore::Permit> changes_permit = Semaphore::Permit();
     {
       const Semaphore::Permit permit = co_await staging_mutex_.acquire();
@@ -368,7 +389,7 @@ class OpenStripeVolume final : public StripeVolume {
       co_await scheduler_.wait_for_commit_capacity(!context_.sealed.is_empty());
     }
     Result<CommitState> state = co_await commit_guest_blocks(
-        context_, *sealed_batch_, destaged_sequence, acknowledged_sequence, changes);
+        context_, *sealed_batch_, destaged_sequence, acknowledged_sequence, size_bytes, changes);
     if (state.is_ok()) {
       sealed_batch_.reset();
       context_.sealed = {};

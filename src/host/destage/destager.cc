@@ -48,7 +48,9 @@ Destager::Destager(LeaseScope& scope, VolumeContents& contents, VolumeStatistics
              {callbacks_.get_usage, callbacks_.get_overhead_ratio, [this] { update_credit(); },
               [this] { handle_new_work(); }}),
       root_updates_(follow_root()),
-      task_(destage_continuously()) {}
+      task_(destage_continuously()) {
+  damage_.start_verification(volume_, root_);
+}
 
 void Destager::handle_commit() {
   if (pacer_.is_rate_update_due()) {
@@ -143,7 +145,6 @@ Future<> Destager::destage_continuously() {
   Sequence end{};                           // Of the latest span.
   ExpiredBlocks expired_blocks;
   bool has_overwritten_block = false;
-  co_await damage_.verify_lost_ranges(contents_.get_backend());
   while (!scope_.is_ended) {
     const Sequence destaged = index_.get_destaged_sequence();
     const TimePoint due_time = dirty_time + scope_.context.options.destage_delay;
@@ -237,6 +238,7 @@ Future<Result<RootState>> Destager::commit_with_snapshots(Sequence end) {
   const std::vector<std::uint64_t> snapshot_ids = pending.list_snapshot_ids(end);
   proto::RootChanges changes;
   changes.mutable_added_snapshot_ids()->Add(snapshot_ids.begin(), snapshot_ids.end());
+  changes.set_size_bytes(scope_.metadata.get_record().size_bytes());
   const Result<RootState> root =
       co_await volume_.commit_writes(index_.get_committed_sequence(), std::move(changes));
   CO_RETURN_IF_ERROR(root);

@@ -2,6 +2,7 @@
 
 import os
 import random
+import select
 import shlex
 import shutil
 import signal
@@ -9,7 +10,8 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import GIB, MIB, LocalCluster, Volume, run_program
+from local_cluster import BINARY, GIB, MIB, LocalCluster, Volume, run_program
+from nbd_client import write_bytes
 
 
 @pytest.mark.parametrize("image_format", ["raw", "qcow2"])
@@ -104,3 +106,54 @@ def test_repeated_export_removes_what_a_killed_one_left(
         snapshots = volume.cluster.run_json("snapshot", "list", volume.name)
         assert len(snapshots) == expected_snapshot_count
     assert set(tmp_path.iterdir()) == {*outputs, wrapper}
+
+
+def test_export_accepts_the_longest_file_name(volume: Volume, tmp_path: Path) -> None:
+    output = tmp_path / ("x" * 255)
+    volume.cluster.run("volume", "export", volume.name, output)
+    assert list(tmp_path.iterdir()) == [output]
+
+
+def test_import_that_is_killed_before_it_connects_leaves_no_qemu_nbd(
+    shared_cluster: LocalCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    image, wrapper, pid_path = (tmp_path / name for name in ("disk.qcow2", "qemu-nbd", "pid"))
+    run_program("qemu-img", "create", "-f", "qcow2", image, MIB)
+    # Like qemu-nbd, it waits for a client that never negotiates.
+    wrapper.write_text(f"#!/bin/sh\necho $$ >{shlex.quote(str(pid_path))}\n"
+                       "kill -KILL $PPID\nexec sleep 60 >&- 2>&-\n")
+    wrapper.chmod(0o700)
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
+    shared_cluster.run("volume", "import", "killed", image, "--iops", 1000,
+                       expected_exit_code=-signal.SIGKILL)
+    try:
+        descriptor = os.pidfd_open(int(pid_path.read_text()))
+    except ProcessLookupError:
+        return
+    has_exited = select.select([descriptor], [], [], 10)[0]
+    if not has_exited:
+        signal.pidfd_send_signal(descriptor, signal.SIGKILL)
+    os.close(descriptor)
+    assert has_exited
+
+
+def test_export_follows_a_rename_of_its_volume(
+    shared_cluster: LocalCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    volume = shared_cluster.create_volume(MIB, "before").attach()
+    original, output, wrapper = (tmp_path / name for name in ("raw", "disk.qcow2", "qemu-img"))
+    original.write_bytes(random.randbytes(MIB))
+    write_bytes(volume.nbd_uri, original.read_bytes())
+    volume.detach()
+    # The export runs qemu-img after it has taken its snapshot, and before it reads.
+    commands = [["rename", "before", "after"],
+                ["create", "before", "--size", "1MiB", "--iops", "1000"]]
+    wrapper.write_text("#!/bin/sh -e\n" + "".join(
+        shlex.join([str(BINARY), "volume", *command, "--config", str(shared_cluster.config)]) + "\n"
+        for command in commands) + f'exec {shutil.which("qemu-img")} "$@"\n')
+    wrapper.chmod(0o700)
+    with monkeypatch.context() as patch:
+        patch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
+        shared_cluster.run("volume", "export", "before", output)
+    run_program("qemu-img", "compare", original, output)
+    assert shared_cluster.run_json("snapshot", "list", "after") == []
