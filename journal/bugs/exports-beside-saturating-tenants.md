@@ -1,6 +1,6 @@
-# A snapshot export stalls, or takes the tenants' rates (open)
+# A snapshot export stalled, or took the tenants' rates
 
-One `volume export` had stalled on a saturated host. An export has `paid_iops=1` and weight 1,000.
+One `volume export` had stalled on a saturated host. An export had `paid_iops=1` and weight 1,000.
 
 ## Simulation
 
@@ -34,10 +34,28 @@ seconds. The first run is `bench/backups.py --size-mib 2048`; the others used it
 Four successive exports after an import took 5.4, 2.7, 2.3 and 2.6 s. The first needed about 4 s to reach the others' rate of nearly 1 GB/s.
 A price that remained from the import is the unverified guess.
 
-## Tests
+## Fix
 
-The scripts are `backup_starves_on_saturated_drives` and `snapshot_export_takes_tenants_paid_rates`. No fix was tried yet.
+An independent tester (a model) showed both on real processes, with `backup_starves_on_saturated_drives` and
+`snapshot_export_takes_tenants_paid_rates`. The restore's part was found by reading.
 
-`ExportOverloadTest.ExportProgressesOnOversubscribedDrives` is an expected failure, at 4 to 5 paid I/Os a second. The loss of the
-tenants' rates has no expected failure: four variants of `TenantsKeepTheirPaidRatesOnASaturatedHost` (4 or 64 KiB, a depth of 256 or
-2,048, with and without small volumes) left windows of 1.18 to 1.29, so that test asserts the target.
+- **The stall.** All exports of a host are one payer with 128 paid I/Os a second, so many exports reserve no more than one. No divisor
+  lowers it. A first version had 160 under the divisor and got 57, because the drives' divisor was near 2.7.
+- **The tenants' rates.** The latency price did not protect them. By reading, its monitor sees only the reads that are in the back thread, and
+  it backs off for 4 s or more when cache hits make a tenant seem behind. A read miss above the paid rate now holds a second window, for
+  exports and volumes alike. An export's window is at most 64 KiB while another volume of its shard is active.
+- **A restore or import** has a reservation of at most 128, on its relay host and in that host's sum. Refusing a full host would
+  have made restores fail. Its dirty budget still follows the volume's future paid rate.
+
+| The tenants' worst window beside reads of 256 KiB, simulated with 4 seeds | |
+|---|---|
+| No second window (2 seeds) | 0.80 |
+| The export's share of the windows by weight | 0.86 to 1.09 |
+| At most 128 KiB | 0.90 to 1.05 |
+
+**Cost.** Beside an active neighbour, an export has about 25 paid I/Os in flight. A volume above its paid rate has 51 read misses in flight
+beside a neighbour that is within its own. The effect on a backup's speed was not measured.
+
+**Tests.** `ExportOverloadTest`, `ExcessRemoteReadsHaveALargerWindow` and `RestoreReservesLittleOfItsRelayHost`.
+`TenantsKeepTheirPaidRatesOnASaturatedHost` had passed only by its seed: seeds 2 to 4 gave 0.17 to 0.22. A simulated deep reader of an
+ordinary volume does not show the bug, because a simulated host has one thread.

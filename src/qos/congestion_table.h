@@ -34,6 +34,7 @@ class CongestionTable {
   // True if recent requests spent most of their time outside the shards: in this host's threads or
   // on the network. No price shows that, because a shard's also follows its hosts' latency.
   bool is_host_saturated() const { return transit_excess_ > Duration::zero(); }
+  bool is_thread_saturated(TimePoint now) const { return path_.is_thread_queued(now); }
 
  private:
   struct Entry {

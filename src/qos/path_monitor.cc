@@ -22,6 +22,9 @@ void PathMonitor::record_delay(Duration delay, TimePoint now) {
   if (mean_delay_ > kMinQueueDelay / 2 && !measurement_.is_pending()) {
     measurement_ = measure_loop_delay();
   }
+  if (mean_delay_ > kMinQueueDelay) {
+    delay_expiry_ = now + kQueueMemory;
+  }
   if (mean_delay_ > kMinQueueDelay + kMaxIterationCount * loop_delay_) {
     queue_expiry_ = now + kQueueMemory;
   }

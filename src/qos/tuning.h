@@ -56,6 +56,8 @@ struct Tuning {
     int min_starved_interval_count = 8;
     double min_request_count = 4;
     double max_latency_factor = 16;
+    // The nth interval without a starved volume raises the limits by n times this fraction.
+    double limit_growth = 0.02;
   } shard;
 };
 

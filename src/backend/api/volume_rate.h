@@ -38,7 +38,8 @@ inline BackendThrottling describe_throttling(const qos::VolumePacer& pacer,
                                              TimePoint now) {
   return {pacer.get_target_iops(now),
           pacer.get_reservation_divisor() > qos::kOversubscribedReservationDivisor,
-          congestion.is_host_saturated(), pacer.get_batch_latency()};
+          congestion.is_host_saturated(), congestion.is_thread_saturated(now),
+          pacer.get_batch_latency()};
 }
 
 }  // namespace twinblk

@@ -47,7 +47,9 @@ AttachedVolume::AttachedVolume(ShardContext& context, VolumeMetadata& metadata,
                  return metadata_.get_keys().decrypt_extents(std::vector{std::move(extent)});
                }}),
       rate_updates_(follow_rate()) {
-  admission_.join_shard(context.cpu_monitor, [this] { return tracker_.count_pending_requests(); });
+  admission_.join_shard(
+      context.cpu_monitor, [this] { return tracker_.count_pending_requests(); },
+      [this] { commit_queue_.notify_progress(); });
 }
 
 void AttachedVolume::drop_superseded_writes() {

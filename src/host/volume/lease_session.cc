@@ -386,6 +386,16 @@ void LeaseSession::fill_report(proto::VolumeReport& report) const {
     const char* saturation = throttling->is_host_saturated ? "host_saturated" : "backend_saturated";
     report.add_throttle_reasons(throttling->is_oversubscribed ? "backend_oversubscribed"
                                                               : saturation);
+    // The ShardMonitor does not see the backend's thread, for which destage waits.
+    const auto& reasons = report.throttle_reasons();
+    const VolumeRate rate = scope_.metadata.get_rate();
+    if (throttling->is_thread_saturated && std::ranges::count(reasons, "dirty_budget") > 0 &&
+        std::ranges::count(reasons, "limit") + std::ranges::count(reasons, "host_oversubscribed") ==
+            0 &&
+        static_cast<double>(report.delivered_iops()) * qos::kOversubscribedReservationDivisor <
+            static_cast<double>(rate.paid_iops)) {
+      report.add_throttle_reasons("host_oversubscribed");
+    }
   }
   if (root_session_) {
     root_session_->fill_report(report);

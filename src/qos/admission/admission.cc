@@ -140,19 +140,22 @@ void WritePacer::record_admission(Write write, TimePoint admission_time, TimePoi
   admission_meter_.record_amount(static_cast<double>(write.cost_bytes), now);
 }
 
-void RateLimiter::set_limit(std::uint64_t limit_iops, TimePoint now) {
+void RateLimiter::set_limit(std::uint64_t limit_iops, TimePoint now, Duration batch_interval) {
   const double due_count =
       std::max(qos::to_seconds(now - base_time_), 0.0) * static_cast<double>(limit_iops_);
   base_position_ =
       limit_iops_ == 0
           ? next_position_
           : std::min(next_position_, base_position_ + static_cast<std::uint64_t>(due_count));
-  base_time_ = now;
+  // Frequent changes of a low limit must not lose the progress towards the next position.
+  const double remainder = base_position_ < next_position_ ? due_count - std::floor(due_count) : 0;
+  base_time_ = now - qos::to_duration(remainder / std::max(static_cast<double>(limit_iops), 1.0));
+  batch_interval_ = batch_interval;
   limit_iops_ = limit_iops;
 }
 
 std::uint64_t RateLimiter::reserve_position(std::uint64_t paid_io_count, TimePoint now) {
-  if (limit_iops_ != 0 && get_start_time(next_position_) < now - kBurstCredit) {
+  if (limit_iops_ != 0 && compute_paced_time(next_position_) < now - kBurstCredit) {
     base_position_ = next_position_;
     base_time_ = now - kBurstCredit;
   }
@@ -175,6 +178,11 @@ void RateLimiter::release_position(std::uint64_t position, std::uint64_t paid_io
 }
 
 TimePoint RateLimiter::get_start_time(std::uint64_t position) const {
+  const TimePoint time = compute_paced_time(position);
+  return time == TimePoint::min() ? time : time - time.time_since_epoch() % batch_interval_;
+}
+
+TimePoint RateLimiter::compute_paced_time(std::uint64_t position) const {
   if (limit_iops_ == 0 || position < base_position_) {
     return TimePoint::min();
   }

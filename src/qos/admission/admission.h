@@ -79,8 +79,8 @@ class WritePacer {
 // the sequence of the volume's paid I/Os, so a new limit also applies to those that wait.
 class RateLimiter {
  public:
-  // Zero is unlimited.
-  void set_limit(std::uint64_t limit_iops, TimePoint now);
+  // Zero is unlimited. The positions within each `batch_interval` start together, at its beginning.
+  void set_limit(std::uint64_t limit_iops, TimePoint now, Duration batch_interval = Duration(1));
   std::uint64_t get_limit() const { return limit_iops_; }
 
   std::uint64_t reserve_position(std::uint64_t paid_io_count, TimePoint now);
@@ -89,7 +89,10 @@ class RateLimiter {
   TimePoint get_start_time(std::uint64_t position) const;
 
  private:
+  TimePoint compute_paced_time(std::uint64_t position) const;
+
   std::uint64_t limit_iops_ = 0;
+  Duration batch_interval_{1};
   std::uint64_t next_position_ = 0;
   // A position and its start time. Earlier positions are due.
   std::uint64_t base_position_ = 0;

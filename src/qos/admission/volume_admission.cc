@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/probe.h"
+#include "qos/tuning.h"
 
 namespace twinblk {
 namespace {
@@ -13,21 +14,43 @@ constexpr double kMaxOverheadRatio = 4;
 
 }  // namespace
 
-void VolumeAdmission::join_shard(ShardMonitor& shard, std::function<std::size_t()> count_requests) {
+void VolumeAdmission::join_shard(ShardMonitor& shard, std::function<std::size_t()> count_requests,
+                                 std::function<void()> on_limit_change) {
   shard_ = &shard;
   member_.count_requests = std::move(count_requests);
+  member_.on_limit_change = [this, retry_writes = std::move(on_limit_change)] {
+    update_limit();
+    retry_writes();
+  };
   shard.add_member(member_);
+}
+
+void VolumeAdmission::update_limit() {
+  if (member_.limit_iops != 0 && (limit_iops_ == 0 || member_.limit_iops < limit_iops_)) {
+    // Evenly spaced requests would form smaller batches, and so cost more CPU time.
+    limiter_->set_limit(member_.limit_iops, loop_.get_time(), qos::get_tuning().shard.interval);
+  } else {
+    limiter_->set_limit(limit_iops_, loop_.get_time());
+  }
+  limit_changed_.notify_all();
+}
+
+VolumeAdmission::Reason VolumeAdmission::record_limit_delay(TimePoint end_time) {
+  if (limiter_->get_limit() != limit_iops_) {
+    return Reason::kFairShare;
+  }
+  limit_delay_time_ = end_time;
+  return Reason::kLimit;
 }
 
 bool VolumeAdmission::set_rate(std::uint64_t paid_iops, std::uint64_t limit_iops) {
   share_.set_paid_iops(paid_iops);
   member_.reserved_iops =
       static_cast<double>(limit_iops == 0 ? paid_iops : std::min(paid_iops, limit_iops));
-  const bool has_new_limit = limit_iops != limiter_->get_limit();
+  const bool has_new_limit = std::exchange(limit_iops_, limit_iops) != limit_iops;
   if (has_new_limit) {
-    limiter_->set_limit(limit_iops, loop_.get_time());
     limit_delay_time_ = TimePoint::min();
-    limit_changed_.notify_all();
+    update_limit();
   }
   return std::exchange(paid_iops_, paid_iops) != paid_iops || has_new_limit;
 }
@@ -48,8 +71,9 @@ Future<> VolumeAdmission::wait_for_position(std::uint64_t size_bytes) {
     limiter->release_position(position, count_paid_ios(size_bytes), arrival_time);
   };
   while (limiter_->get_start_time(position) > loop_.get_time()) {
-    limit_delay_time_ = limiter_->get_start_time(position);
-    co_await wait_at_most(loop_, limit_delay_time_ - loop_.get_time(), limit_changed_.wait());
+    const TimePoint start_time = limiter_->get_start_time(position);
+    record_limit_delay(start_time);
+    co_await wait_at_most(loop_, start_time - loop_.get_time(), limit_changed_.wait());
   }
   std::move(release_if_cancelled).Cancel();
 }
@@ -76,8 +100,7 @@ std::optional<VolumeAdmission::Delay> VolumeAdmission::try_admit_write(
   }
   if (const TimePoint start_time = limiter_->get_start_time(write.limit_position);
       start_time > now) {
-    limit_delay_time_ = start_time;
-    return Delay{Reason::kLimit, start_time};
+    return Delay{record_limit_delay(start_time), start_time};
   }
   const auto io_count = static_cast<double>(count_paid_ios(write.data_bytes));
   const WritePacer::Write paced_write{io_count / static_cast<double>(write.record_count),

@@ -18,8 +18,9 @@ namespace twinblk {
 inline constexpr Duration kThrottlingReportPeriod = std::chrono::seconds(1);
 
 // Decides when the guest requests of one attachment may start, and reports why they waited. Its
-// mechanisms are the operator's limit (RateLimiter), the share of the copies' shards (FairShare)
-// and the dirty budget (WritePacer). A request that none of them delays allocates nothing.
+// mechanisms are the limit of the operator or the ShardMonitor (RateLimiter), the share of the
+// copies' shards (FairShare) and the dirty budget (WritePacer). A request that none of them delays
+// allocates nothing.
 class VolumeAdmission {
  public:
   enum class Reason : std::uint8_t { kLimit, kFairShare, kDirtyBudget };
@@ -38,7 +39,9 @@ class VolumeAdmission {
 
   explicit VolumeAdmission(EventLoop& loop) : loop_(loop) {}
 
-  void join_shard(ShardMonitor& shard, std::function<std::size_t()> count_requests);
+  // `on_limit_change` must try the waiting writes again.
+  void join_shard(ShardMonitor& shard, std::function<std::size_t()> count_requests,
+                  std::function<void()> on_limit_change);
   // Returns true if either changed. Waiting writes must then be tried again.
   bool set_rate(std::uint64_t paid_iops, std::uint64_t limit_iops);
   // The exchange with a copy's WindowAllocator, in each lease renewal.
@@ -83,11 +86,15 @@ class VolumeAdmission {
  private:
   static constexpr Duration kOverheadTimeConstant = std::chrono::milliseconds(100);
 
+  void update_limit();
+  // Returns the reason to report.
+  Reason record_limit_delay(TimePoint end_time);
   void record_delivery(double io_count, TimePoint now);
   Future<> wait_for_position(std::uint64_t size_bytes);
 
   EventLoop& loop_;
   std::uint64_t paid_iops_ = 0;
+  std::uint64_t limit_iops_ = 0;  // The operator's.
   ShardMonitor* shard_ = nullptr;
   ShardMonitor::Member member_;
   // A waiting read may be destroyed after this object.

@@ -192,7 +192,7 @@ TEST_F(StormTest, CpuShortfallIsSharedByPaidRate) {
   RecordProperty("served_fraction", fmt::format("{:.3f}", served_fraction));
   ASSERT_LT(served_fraction, kWindowTarget);
   expect_at_least("worst_share", find_worst_window(movers, interval) / served_fraction,
-                  kWindowTarget, ExpectedFailure{.regression_limit = 0.3});
+                  kWindowTarget);
   EXPECT_THAT(scenario->list_throttle_reasons(*movers.front()),
               testing::Contains("host_oversubscribed"));
   EXPECT_THAT(get_status().warnings(),

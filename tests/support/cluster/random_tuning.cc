@@ -22,7 +22,7 @@ RandomTuning::RandomTuning(std::uint64_t seed) {
                drive.integral_gain, drive.idle_gain, drive.divisor_gain);
   scale_values(path.gain, path.growth, path.growth_acceleration);
   scale_values(shard.target_delay, shard.interval, shard.min_starved_interval_count,
-               shard.min_request_count, shard.max_latency_factor);
+               shard.min_request_count, shard.max_latency_factor, shard.limit_growth);
 }
 
 }  // namespace twinblk

@@ -1,0 +1,18 @@
+# A healthy drive was suspended repeatedly
+
+**Found by** CI on an overloaded machine (K50), where `test_power_loss.py` never saw health `ok`, and by other seeds of
+`PausedStorageNodeSuspendsNoOtherNode/150` and `CatchUpBetweenEquallySlowDevicesSuspendsNoNode`.
+
+**Causes.**
+
+- An idle drive repeats the duration of its last commit round, up to 400 ms. After the readmission, that old value counted as a relapse, and as the
+  continuation of an elevated latency. So one slow round could suspend a drive for ever. This is from reading, and the CI run was not repeated.
+- A round's duration includes the queue of a saturated drive. A drive that fell behind in a pause of 150 ms showed 528 ms, was suspended, and relapsed at 51 ms.
+
+**Fix.** A relapse needs a value that differs from the last one during the suspension, and a suspension ends the series of elevated values.
+Neither rule applies to a saturated drive whose measured capacity is above 75% of the median. The limit of 500 ms and the hosts' reports still do.
+
+**Tests.** `ReadmittedDriveRelapsesOnlyWithANewLatency` and `LatencyOfASaturatedDriveSuspendsItOnlyIfItsCapacityIsLow` failed before. The two simulations
+each failed with one of four seeds, and now pass with six.
+
+**Open (K71).** A drive that really is permanently slower, or that has another round above 20 ms within 30 s of its readmission, is still suspended again.
