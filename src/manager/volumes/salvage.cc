@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "backend/layers/clone_volume.h"
 #include "backend/root/root_client.h"
 #include "backend/volume/map_loader.h"
 #include "backend/volume/rootless_volume.h"
@@ -15,6 +16,7 @@
 #include "manager/volumes/salvage_size.h"
 #include "manager/volumes/unreadable_ranges.h"
 #include "manager/volumes/volume_catalog.h"
+#include "manager/volumes/volume_check.h"
 #include "manager/volumes/volume_roots.h"
 
 namespace twinblk {
@@ -99,6 +101,7 @@ struct SourceState {
   // No lease holder can add the snapshot that a clone needs.
   bool needs_full_copy = false;
   std::unique_ptr<BackendVolume> stripes;  // What remains for a full copy, if anything does.
+  WrappedKeys inherited_keys;  // Without a root: those of the parent that `stripes` includes.
 };
 
 // B5: no lease holder acquires a root below its anchor.
@@ -117,6 +120,16 @@ Future<Status> destage_intact_log(Operation& operation, const proto::VolumeRecor
     const auto parent = open_snapshot(operation.context, decode_snapshot_address(root.parent()));
     has_lost_blocks = co_await parent->check_for_lost_blocks();
     CO_RETURN_IF_ERROR(has_lost_blocks);
+  }
+  // Nothing records a page that is corrupt beyond its code.
+  if (!*has_lost_blocks) {
+    admin::v1::CheckVolumeRequest check_request;
+    check_request.set_name(source.name());
+    const Result<admin::v1::VolumeCheck> check =
+        co_await try_check_volume(operation, check_request);
+    has_lost_blocks =
+        check.is_ok() &&
+        check->lost_block_count() + check->lost_map_page_count() + check->lost_stripe_count() > 0;
   }
   if (!*has_lost_blocks) {
     co_return make_error(ErrorCode::kFailedPrecondition,
@@ -170,7 +183,7 @@ Future<Result<SourceState>> prepare_source(Operation& operation,
 }
 
 WrappedKeys list_source_keys(const proto::VolumeRecord& source, const SourceState& state) {
-  WrappedKeys keys = state.root ? state.root->keys() : WrappedKeys();
+  WrappedKeys keys = state.root ? state.root->keys() : state.inherited_keys;
   if (!state.root && source.has_log_key()) {
     *keys.Add() = source.log_key();
   }
@@ -181,9 +194,13 @@ Future<Result<NamedVolume>> create_target(Operation& operation,
                                           const admin::v1::SalvageVolumeRequest& request,
                                           const proto::VolumeRecord& source,
                                           const SourceState& state, const SalvagedLog& log) {
+  // A restored record may precede a growth. The root of an earlier release has no size.
+  proto::VolumeRecord grown_source = source;
+  grown_source.set_size_bytes(
+      std::max(source.size_bytes(), state.root ? state.root->size_bytes() : 0));
   Future<Result<std::uint64_t>> size_query =
-      state.needs_full_copy ? find_full_copy_size(source, state.stripes.get(), log)
-                            : find_salvage_size(operation.context, source, *state.root);
+      state.needs_full_copy ? find_full_copy_size(grown_source, state.stripes.get(), log)
+                            : find_salvage_size(operation.context, grown_source, *state.root);
   const Result<std::uint64_t> size_bytes = co_await size_query;
   CO_RETURN_IF_ERROR(size_bytes);
   NamedVolume target;
@@ -282,6 +299,27 @@ Future<Status> complete_target(Operation& operation, const proto::VolumeRecord& 
   co_return co_await replace_unreadable_blocks(operation, target);
 }
 
+// Puts the parent below the stripes of a source without a root, unless the parent's root is lost
+// too.
+Future<Status> add_parent_layer(Operation& operation, const proto::ParentSnapshot& parent,
+                                SourceState& state) {
+  ManagerContext& context = operation.context;
+  const Result<proto::Root> root =
+      co_await read_volume_root(context, parent.volume_id(), parent.root_group_id());
+  if (root.get_status().get_code() == ErrorCode::kRefused ||
+      (root.is_ok() && root->is_tombstone())) {
+    co_return Status();
+  }
+  CO_RETURN_IF_ERROR(root);
+  state.inherited_keys = root->keys();
+  std::unique_ptr<BackendVolume> layers = open_snapshot(context, decode_snapshot_address(parent));
+  state.stripes = state.stripes
+                      ? std::make_unique<CloneVolume>(std::move(state.stripes), std::move(layers),
+                                                      parent.block_count() * kBlockSize)
+                      : std::move(layers);
+  co_return Status();
+}
+
 Future<Status> open_remaining_stripes(Operation& operation, const proto::VolumeRecord& source,
                                       SourceState& state) {
   ManagerContext& context = operation.context;
@@ -301,7 +339,11 @@ Future<Status> open_remaining_stripes(Operation& operation, const proto::VolumeR
   Result<std::unique_ptr<BackendVolume>> stripes = co_await opening;
   CO_RETURN_IF_ERROR(stripes);
   state.stripes = *std::move(stripes);
-  co_return Status();
+  // A legacy layer hides blocks of the parent.
+  if (!source.has_parent() || source.parent().is_incomplete() || source.has_legacy_layer()) {
+    co_return Status();
+  }
+  co_return co_await add_parent_layer(operation, source.parent(), state);
 }
 
 Future<Status> load_remaining_contents(Operation& operation, const proto::VolumeRecord& source,
