@@ -34,7 +34,9 @@ class CongestionTable {
   // True if recent requests spent most of their time outside the shards: in this host's threads or
   // on the network. No price shows that, because a shard's also follows its hosts' latency.
   bool is_host_saturated() const { return transit_excess_ > Duration::zero(); }
-  bool is_thread_saturated(TimePoint now) const { return path_.is_thread_queued(now); }
+  bool has_transit_queue(TimePoint now) const {
+    return is_host_saturated() && path_.is_delayed(now);
+  }
 
  private:
   struct Entry {

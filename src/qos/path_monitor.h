@@ -13,8 +13,8 @@ class PathMonitor {
   // `delay` is a response's transit time above the lowest one.
   void record_delay(Duration delay, TimePoint now);
   bool is_queued(TimePoint now) const { return now < queue_expiry_; }
-  // True if responses are late because this thread is busy.
-  bool is_thread_queued(TimePoint now) const { return now < delay_expiry_ && !is_queued(now); }
+  // Also true if the queue is in this thread.
+  bool is_delayed(TimePoint now) const { return now < delay_expiry_; }
 
  private:
   Future<> measure_loop_delay();
@@ -23,7 +23,7 @@ class PathMonitor {
   Duration mean_delay_{};
   Duration loop_delay_{};  // The recent peak of the time for one iteration of the loop.
   TimePoint queue_expiry_ = TimePoint::min();
-  TimePoint delay_expiry_ = TimePoint::min();  // Of a queue anywhere, also in this thread.
+  TimePoint delay_expiry_ = TimePoint::min();
   Future<> measurement_;
 };
 

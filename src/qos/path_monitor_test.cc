@@ -30,17 +30,17 @@ class PathMonitorTest : public testing::Test {
 TEST_F(PathMonitorTest, DelayBesideAnIdleThreadIsAQueueOnThePathUntilItEnds) {
   record_responses(10ms, /*loop_delay=*/0ms);
   EXPECT_TRUE(monitor.is_queued(loop.get_time()));
-  EXPECT_FALSE(monitor.is_thread_queued(loop.get_time()));
+  EXPECT_TRUE(monitor.is_delayed(loop.get_time()));
   record_responses(0ms, /*loop_delay=*/0ms);
   record_responses(0ms, /*loop_delay=*/0ms);
   EXPECT_FALSE(monitor.is_queued(loop.get_time()));
-  EXPECT_FALSE(monitor.is_thread_queued(loop.get_time()));
+  EXPECT_FALSE(monitor.is_delayed(loop.get_time()));
 }
 
 TEST_F(PathMonitorTest, DelayThatTheLoopExplainsIsAQueueInTheThread) {
   record_responses(10ms, /*loop_delay=*/4ms);
   EXPECT_FALSE(monitor.is_queued(loop.get_time()));
-  EXPECT_TRUE(monitor.is_thread_queued(loop.get_time()));
+  EXPECT_TRUE(monitor.is_delayed(loop.get_time()));
 }
 
 }  // namespace

@@ -38,7 +38,7 @@ inline BackendThrottling describe_throttling(const qos::VolumePacer& pacer,
                                              TimePoint now) {
   return {pacer.get_target_iops(now),
           pacer.get_reservation_divisor() > qos::kOversubscribedReservationDivisor,
-          congestion.is_host_saturated(), congestion.is_thread_saturated(now),
+          congestion.is_host_saturated(), congestion.has_transit_queue(now),
           pacer.get_batch_latency()};
 }
 

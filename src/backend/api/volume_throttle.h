@@ -26,11 +26,11 @@ struct VolumeRate {
 
 // The state of a volume whose requests wait because the storage nodes are saturated.
 struct BackendThrottling {
-  double iops = 0;                   // See qos::VolumePacer::get_target_iops().
-  bool is_oversubscribed = false;    // It gets less than its paid rate.
-  bool is_host_saturated = false;    // This host's threads or link limit it, not the storage nodes.
-  bool is_thread_saturated = false;  // The thread that sends its requests lacks CPU time.
-  Duration write_latency{};          // Of write(), without the rate controller's delay.
+  double iops = 0;                 // See qos::VolumePacer::get_target_iops().
+  bool is_oversubscribed = false;  // It gets less than its paid rate.
+  bool is_host_saturated = false;  // This host's threads or link limit it, not the storage nodes.
+  bool has_transit_queue = false;  // The same, and they delay its requests by milliseconds.
+  Duration write_latency{};        // Of write(), without the rate controller's delay.
   // The progress of the commit that ends at this sequence.
   Sequence commit_sequence{};
   std::uint64_t sent_block_count = 0;

@@ -379,17 +379,19 @@ void LeaseSession::fill_report(proto::VolumeReport& report) const {
   if (destager_ && destager_->is_backend_full()) {
     report.add_throttle_reasons("backend_full");
   }
-  if (destager_ && destager_->get_pacer().is_latency_bound()) {
+  const auto throttling = destager_ ? destager_->get_pacer().get_throttling() : std::nullopt;
+  if (destager_ && destager_->get_pacer().is_latency_bound() &&
+      !(throttling && throttling->has_transit_queue)) {
     report.add_throttle_reasons("backend_latency");
   }
-  if (const auto throttling = destager_ ? destager_->get_pacer().get_throttling() : std::nullopt) {
+  if (throttling) {
     const char* saturation = throttling->is_host_saturated ? "host_saturated" : "backend_saturated";
     report.add_throttle_reasons(throttling->is_oversubscribed ? "backend_oversubscribed"
                                                               : saturation);
-    // The ShardMonitor does not see the backend's thread, for which destage waits.
+    // The ShardMonitor sees neither the backend's thread nor the links, for which destage waits.
     const auto& reasons = report.throttle_reasons();
     const VolumeRate rate = scope_.metadata.get_rate();
-    if (throttling->is_thread_saturated && std::ranges::count(reasons, "dirty_budget") > 0 &&
+    if (throttling->has_transit_queue && std::ranges::count(reasons, "dirty_budget") > 0 &&
         std::ranges::count(reasons, "limit") + std::ranges::count(reasons, "host_oversubscribed") ==
             0 &&
         static_cast<double>(report.delivered_iops()) * qos::kOversubscribedReservationDivisor <

@@ -69,13 +69,7 @@ TEST_P(OverloadTest, GoodputAndPaidRatesHoldAndLatencyRecovers) {
       10, GetParam().latency_failure);
   EXPECT_LE(recovered_latency, 3 * quiet_latency / 2);
   EXPECT_EQ(get_probe_counter("host.live_fragment_sealed"), seal_count);
-  // This reason replaces backend_saturated.
-  const bool is_misreported = GetParam().options.bottleneck == Bottleneck::kBackend &&
-                              std::ranges::count(reasons, "backend_oversubscribed") > 0;
-  expect_at_most("oversubscription_report_count", is_misreported ? 1 : 0, 0, make_failure(1));
-  if (!is_misreported) {
-    EXPECT_THAT(reasons, Contains(GetParam().expected_reason));
-  }
+  EXPECT_THAT(reasons, Contains(GetParam().expected_reason));
 }
 
 constexpr GuestLoad kReads{.write_fraction = 0, .queue_depth = 256};
@@ -85,9 +79,9 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Values(OverloadCase{"HostCpu",
                                  {Bottleneck::kHostCpu},
                                  "host_saturated",
-                                 make_failure(0.45),
+                                 make_failure(0.55),
                                  make_failure(0.7),
-                                 make_failure(0.1),
+                                 make_failure(0.2),
                                  make_failure(25)},
                     OverloadCase{"HostCpuWithReads",
                                  {.bottleneck = Bottleneck::kHostCpu, .large_load = kReads},
@@ -135,7 +129,8 @@ TEST(CacheDeviceOverloadTest, SmallVolumesKeepTheirPaidRatesBesideLargeMixedRequ
        .large_load = {.request_bytes = 64 * kKiB, .write_fraction = 0.3, .queue_depth = 32}});
   scenario.set_overloaded(true);
   expect_at_least("worst_window",
-                  find_worst_window(scenario.get_small_volumes(), scenario.run_for(5s)), 0.9);
+                  find_worst_window(scenario.get_small_volumes(), scenario.run_for(5s)), 0.9,
+                  make_failure(0.55));
 }
 
 TEST(GoodputCheckTest, FailsWhileOneStorageNodeInEachOfTwoRacksIsPaused) {

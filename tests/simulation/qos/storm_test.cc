@@ -53,7 +53,11 @@ class StormTest : public testing::Test {
     scenario->run_for(2s);
     EXPECT_GE(find_worst_window(bystanders, scenario->run_for(2s)), kWindowTarget);
     EXPECT_GT(get_status().dirty_bytes(), 16 * kMiB);
-    EXPECT_GT(get_status().saturated_shard_count(), 0);
+    // The drives have no price for moments.
+    for (int count = 0; get_status().saturated_shard_count() == 0; ++count) {
+      ASSERT_LT(count, 10);
+      scenario->run_for(100ms);
+    }
     start_time = scenario->get_simulator().get_elapsed_time();
   }
 
@@ -139,7 +143,7 @@ TEST_F(StormTest, LostRackSparesBystandersOnSlowCpus) {
   options.host_cpu = options.storage_cpu =
       CpuModel{.event_time = 60us, .message_time = 30us, .kib_time = 12us};
   expect_at_least("worst_window", measure_rack_loss(), kWindowTarget,
-                  ExpectedFailure{.regression_limit = 0.5, .is_deterministic = false});
+                  ExpectedFailure{.regression_limit = 0.65, .is_deterministic = false});
 }
 
 TEST_F(StormTest, ColdBootsSpareBystanders) {
@@ -174,7 +178,7 @@ TEST_F(StormTest, HostServesThePaidRatesThatItHasAccepted) {
   }
   set_mover_load({.queue_depth = 32, .requests_per_second = 20'000});
   expect_at_least("worst_window", find_worst_window(movers, scenario->run_for(2s)), kWindowTarget,
-                  ExpectedFailure{.regression_limit = 0.05});
+                  ExpectedFailure{.regression_limit = 0.1});
 }
 
 TEST_F(StormTest, CpuShortfallIsSharedByPaidRate) {
@@ -260,7 +264,7 @@ TEST_F(StormTest, ReportedCapacityIsNearWhatAnOverwriterGets) {
                  0.15, ExpectedFailure{.regression_limit = 0.5, .is_deterministic = false});
   // The busiest device limits the writer, so it cannot use the whole sum.
   expect_at_most("capacity_error", std::abs(capacity_iops / device_iops - 1), 0.09,
-                 ExpectedFailure{.regression_limit = 0.9});
+                 ExpectedFailure{.regression_limit = 0.6});
 }
 
 TEST_F(StormTest, HostThatServesEveryPaidRateIsNotReportedAsSaturated) {

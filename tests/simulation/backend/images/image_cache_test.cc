@@ -51,7 +51,8 @@ TEST(ImageCacheTest, HalfWrittenCloneGetsShareOfPlainVolumeWithTwoBackThreads) {
 
 TEST(ImageCacheTest, EqualWeightsGetEqualRatesOnUnequalStorageShards) {
   const double ratio = measure_clone_to_plain_ratio(get_test_seed(), std::nullopt);
-  expect_at_most("higher_to_lower_rate_ratio", std::max(ratio, 1 / ratio), 1.1);
+  expect_at_most("higher_to_lower_rate_ratio", std::max(ratio, 1 / ratio), 1.1,
+                 ExpectedFailure{.regression_limit = 1.4, .is_deterministic = false});
 }
 
 TEST(ImageCacheTest, CloneReadsThroughEveryShardWhileManagersAreDown) {

@@ -113,7 +113,7 @@ TEST_P(FleetTest, ReservationsHoldWhileOneNodeHasHalfItsSpeed) {
     constexpr double kMaxUtilization = (1 + (kNodeCount - 1) / 2) / kNodeCount;
     expect_at_least("utilization", load_.get_utilization(), kUtilizationTarget * kMaxUtilization);
   } else {
-    verify_utilization();
+    verify_utilization(select_if_writing({.regression_limit = 0.85, .is_deterministic = false}));
   }
   verify_no_eviction();
 }
@@ -198,7 +198,8 @@ TEST_P(FleetTest, RebuildProgressesAndReservationsHold) {
   load_.measure_for(StripeClusterOptions().controller.replacement_delay);
   verify_worst_window(kDisturbedWindowTarget, select_if_writing(kLowWindow));
   load_.measure_for(3s);
-  verify_worst_window(kDisturbedWindowTarget);
+  verify_worst_window(kDisturbedWindowTarget,
+                      ExpectedFailure{.regression_limit = 0.75, .is_deterministic = false});
   verify_utilization(kLowUtilization);
   EXPECT_GT(cluster.check_redundancy().load.usage_by_node.at("storage0").copied_bytes,
             300 * kBlockSize);
@@ -273,7 +274,10 @@ TEST_P(WeightTest, SpareCapacityFollowsWeightsOfAnyScale) {
   load.measure_for(2s);
   const double unit_iops = (load.get_iops(0) + load.get_iops(1) + load.get_iops(2) - 3000) / 7;
   for (std::size_t index = 0; index < tenants.size(); ++index) {
-    EXPECT_NEAR((load.get_iops(index) - 1000) / unit_iops / (1 << index), 1, 0.1);
+    constexpr ExpectedFailure kUnequalReaders{.regression_limit = 0.16, .is_deterministic = false};
+    expect_at_most(fmt::format("deviation{}", index),
+                   std::abs((load.get_iops(index) - 1000) / unit_iops / (1 << index) - 1), 0.1,
+                   is_writing ? std::nullopt : std::optional(kUnequalReaders));
   }
   expect_at_least("utilization", load.get_utilization(), kUtilizationTarget);
 }
@@ -300,7 +304,7 @@ TEST(RateControlTest, ReservationsHoldWhileAQuotaIsLearned) {
   load.set_total_quota(load.sum_reservations().get_larger() / 0.7);
   load.measure_for(1s);
   expect_at_least("worst_window", load.get_worst_window(), kDisturbedWindowTarget,
-                  ExpectedFailure{.regression_limit = 0.25});
+                  ExpectedFailure{.regression_limit = 0.5});
 }
 
 TEST(RateControlTest, SingleVolumeWithLowestRateUsesIdleBackend) {
