@@ -175,7 +175,8 @@ void add_volumes(const MetadataCache& cache, const FleetSurvey& survey, const St
     if (std::ranges::count(health.holder_report.throttle_reasons(), "host_oversubscribed") > 0 &&
         oversubscribed_hosts.insert(volume.attachment().host()).second) {
       status.add_warnings(fmt::format(
-          "host {} lacks the CPU time for the paid rates in use; move volumes to other hosts",
+          "host {} lacks the CPU time, or the bandwidth to the storage nodes, for the paid rates "
+          "in use; move volumes to other hosts",
           volume.attachment().host()));
     }
     // A tenant can cause it, so it must not change the health.
