@@ -89,9 +89,10 @@ writes are held only reads, and its commits probably wait for that maintenance. 
 Four other rules also passed that test's fixed seeds: the whole reservation always, while destage is urgent, or while reads exceed the paid rate, and a minimum of 0.75.
 The first three did not pass `OverloadTest/Backend`, which is marginal, and the last gave 0.834 in `LongPaidRateTest`. Each ran with one seed, so that ranking is weak.
 
-## Three later prototypes (not merged)
+## Three later prototypes
 
-None of these is in the product. Figures are simulated. Ranges are over seeds, and rows come from several builds.
+The first was [merged later](../bugs/overloaded-host-is-unfair-and-unnamed.md), and the second has a
+[simpler successor](../bugs/rate-tests-without-margin.md). Figures are simulated. Ranges are over seeds, and rows come from several builds.
 
 ### A shard's divisor that keeps batches
 

@@ -88,7 +88,7 @@ INSTANTIATE_TEST_SUITE_P(
                                  "fair_share"},
                     OverloadCase{"CacheDevice", {Bottleneck::kCacheDevice}, "fair_share"},
                     OverloadCase{
-                        "Backend", {Bottleneck::kBackend}, "backend_saturated", make_failure(0.8)},
+                        "Backend", {Bottleneck::kBackend}, "backend_saturated", make_failure(0.83)},
                     OverloadCase{"BackendWithReadBurst",
                                  {.bottleneck = Bottleneck::kBackend,
                                   .large_count = 6,
