@@ -379,13 +379,25 @@ void LeaseSession::fill_report(proto::VolumeReport& report) const {
   if (destager_ && destager_->is_backend_full()) {
     report.add_throttle_reasons("backend_full");
   }
-  if (destager_ && destager_->get_pacer().is_latency_bound()) {
+  const auto throttling = destager_ ? destager_->get_pacer().get_throttling() : std::nullopt;
+  if (destager_ && destager_->get_pacer().is_latency_bound() &&
+      !(throttling && throttling->has_transit_queue)) {
     report.add_throttle_reasons("backend_latency");
   }
-  if (const auto throttling = destager_ ? destager_->get_pacer().get_throttling() : std::nullopt) {
+  if (throttling) {
     const char* saturation = throttling->is_host_saturated ? "host_saturated" : "backend_saturated";
     report.add_throttle_reasons(throttling->is_oversubscribed ? "backend_oversubscribed"
                                                               : saturation);
+    // The ShardMonitor sees neither the backend's thread nor the links, for which destage waits.
+    const auto& reasons = report.throttle_reasons();
+    const VolumeRate rate = scope_.metadata.get_rate();
+    if (throttling->has_transit_queue && std::ranges::count(reasons, "dirty_budget") > 0 &&
+        std::ranges::count(reasons, "limit") + std::ranges::count(reasons, "host_oversubscribed") ==
+            0 &&
+        static_cast<double>(report.delivered_iops()) * qos::kOversubscribedReservationDivisor <
+            static_cast<double>(rate.paid_iops)) {
+      report.add_throttle_reasons("host_oversubscribed");
+    }
   }
   if (root_session_) {
     root_session_->fill_report(report);
