@@ -13,3 +13,4 @@ silent host. Blocking every drain during a refusal was rejected, since one refus
 volume waits until it returns or is removed. A host of 4020294 reports no such number.
 
 **Test.** `RefusedWitnessTest`. `JournalLossTest.NewHostIsDrainedDuringARefusal` is its control.
+`JournalLossTest.LiftedVolumeDoesNotWaitForADrainedWitness` is the expected failure of the limit.

@@ -11,3 +11,4 @@ waited for the probes of both.
 **Limit.** A second silent host that has not failed as a mirror within 10 s is still awaited for 1 s, because it would be preferred.
 
 **Test.** `MirrorSelectionTest.PausedMirrorIsReplacedPromptlyByOneThatFailedRecently`.
+`AnotherSilentHostDoesNotDelayTheReplacement` is the expected failure of the limit.

@@ -3,6 +3,7 @@
 #include "journal_loss_fixture.h"
 #include "metadata/lease/witness_host.h"
 #include "metadata/record_keys.h"
+#include "support/checkers/targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -181,6 +182,38 @@ TEST_P(RefusedWitnessTest, HostWithAnUnreadableDeviceDoesNotCountAsEmpty) {
   cluster->get_node(witness).devices.front()->get_options().read_error_probability = 1;
   ASSERT_NO_FATAL_FAILURE(refuse_volumes());
   expect_witness_in_use();
+}
+
+// The witness has no commit mark, so nothing shows its role during the refusal.
+TEST_F(JournalLossTest, LiftedVolumeDoesNotWaitForADrainedWitness) {
+  start_cluster();
+  apply_command(&Manager::detach_volume, "source");
+  take_backup();
+  const std::uint64_t volume_id = create_volume("idle");
+  attach_volume("idle", "host1");
+  const auto find_witness = [&] {
+    const auto record = parse_record<proto::VolumeRecord>(
+        cluster->get_metadata_server().read_key(make_volume_key(volume_id)));
+    const proto::Fragment* open = find_open_fragment(*record);
+    return open != nullptr ? get_witness_host(*open) : std::string();
+  };
+  const std::string witness = find_witness();
+  ASSERT_NO_FATAL_FAILURE(refuse_volumes());
+  ASSERT_OK(
+      get_status(run_command(&Manager::drain_node, make_request<api::DrainNodeRequest>(witness))));
+  for (const SimulatedNode* host : cluster->list_nodes(NodeType::kHost)) {
+    cluster->get_fabric().set_partitioned(witness, host->name, host->name != witness);
+  }
+  ASSERT_NO_FATAL_FAILURE(lift_refusal());
+  simulator.run_for(10s);
+  int step_count = find_witness() == witness ? 1 : 0;
+  auto removal = make_request<api::RemoveNodeRequest>(witness);
+  removal.set_accept_rollback_risk(true);
+  ASSERT_OK(get_status(run_command(&Manager::remove_node, removal)));
+  simulator.run_for(10s);
+  step_count += find_witness() == witness ? 1 : 0;
+  EXPECT_EQ(read_blocks("idle", {0, 8}), 0);
+  expect_at_most("operator_step_count", step_count, 0, ExpectedFailure{.regression_limit = 1});
 }
 
 TEST_F(JournalLossTest, NewHostIsDrainedDuringARefusal) {
