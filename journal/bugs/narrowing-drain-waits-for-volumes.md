@@ -2,14 +2,17 @@
 
 **Found by** an independent tester (a model; part: the operator's tools), with `refused_volume_blocks_storage_drain` and `abandoned_volume_blocks_drain`.
 
-## A volume whose log hosts are down
+## A volume whose log hosts are down (open)
 
 **Cause.** The managers gave a root lease for the rewrite only to volumes without a holder, and a dead host keeps its lease.
 
-**Fix.** While groups are closed, the managers check each volume with a log once a minute. If it is refused, they commit an empty change of its root, as a snapshot command would. That
-replaces a dead holder by a root lease, and makes a running one use the root.
+**A fix that was removed.** While groups were closed, the managers committed an empty change of the root of each refused volume, which replaced a dead holder by a root lease. An independent
+tester (a model; part: the fixes) showed with `drain_fences_serving_volume` that this fenced a serving guest whose two hosts had lost only their links to the managers. That is worse than the wait.
 
-**Test.** `VolumeWhoseLogHostsAreDownIsRewrittenAndKeepsItsDirtyData` failed before.
+**Left to try.** Let the candidate host probe the log's copies, and grant no lease if one answers. Until then, the drain ends once the hosts return or the volume is salvaged.
+
+**Tests.** `VolumeWhoseLogHostsAreDownIsRewrittenAndKeepsItsDirtyData` is an expected failure, which also checks that the drain ends after their return.
+The tester's script passes without the fix. Two attempts at a simulation of it did not fail with the fix, so a new fix needs that script.
 
 ## A volume that a restore did not list (open)
 

@@ -131,24 +131,16 @@ void RootMaintenance::start_volume_tasks() {
 void RootMaintenance::start_recoding_tasks() {
   if (services_.placement.get_table().list_closed_groups().empty()) {
     next_recoding_times_.clear();
-    next_recoding_check_times_.clear();
     return;
   }
-  const TimePoint now = context_.loop.get_time();
-  std::vector<std::uint64_t> unheld_ids;
-  std::vector<std::uint64_t> logged_ids;
+  std::vector<std::uint64_t> volume_ids;
   for (const auto& [volume_id, record] : context_.cache.get_volumes()) {
-    if (record.lease().host().empty()) {
-      if (next_recoding_times_[volume_id] <= now) {
-        unheld_ids.push_back(volume_id);
-      }
-    } else if (!record.fragments().empty() && !is_unverified(record) &&
-               next_recoding_check_times_[volume_id] <= now) {
-      logged_ids.push_back(volume_id);
+    if (record.lease().host().empty() &&
+        next_recoding_times_[volume_id] <= context_.loop.get_time()) {
+      volume_ids.push_back(volume_id);
     }
   }
-  start_tasks(recodings_, &RootMaintenance::grant_recoding_lease, std::move(unheld_ids));
-  start_tasks(recoding_checks_, &RootMaintenance::check_recoding_holder, std::move(logged_ids));
+  start_tasks(recodings_, &RootMaintenance::grant_recoding_lease, std::move(volume_ids));
 }
 
 void RootMaintenance::start_tombstone_tasks() {
@@ -233,29 +225,6 @@ Future<Status> RootMaintenance::grant_recoding_lease(Operation& operation,
     next_recoding_times_[volume_id] = context_.loop.get_time() + kRecodingInterval;
   }
   co_return status;
-}
-
-// A volume whose log is unavailable may have a dead holder, and a running one uses the root only
-// after a request.
-Future<Status> RootMaintenance::check_recoding_holder(Operation& operation,
-                                                      std::uint64_t volume_id) {
-  next_recoding_check_times_[volume_id] = context_.loop.get_time() + kRecodingInterval;
-  const Result<proto::VolumeView> view = co_await context_.records.read_view(volume_id);
-  CO_RETURN_IF_ERROR(view);
-  const VolumeHealth health = co_await check_volume_health(context_, view->volume());
-  if (!health.is_refused || is_unverified(view->volume())) {
-    co_return Status();
-  }
-  const proto::RootChanges no_changes;
-  while (true) {
-    const auto catalog = co_await change_root(operation, volume_id, no_changes);
-    if (catalog.is_ok()) {
-      COUNT_PROBE("manager.refused_volume_recoded");
-      co_return Status();
-    }
-    const Status status = co_await operation.wait_before_retry(catalog.get_status());
-    CO_RETURN_IF_ERROR(status);
-  }
 }
 
 Future<Status> RootMaintenance::release_parent(Operation& operation, std::uint64_t volume_id) {
