@@ -21,9 +21,10 @@ OverloadOptions make_options(Bottleneck bottleneck, double reservation_fraction)
           .reservation_fraction = reservation_fraction};
 }
 
-ExportOutcome measure_export(Bottleneck bottleneck, double reservation_fraction, GuestLoad load) {
+ExportOutcome measure_export(Bottleneck bottleneck, double reservation_fraction, GuestLoad load,
+                             std::uint64_t seed = get_test_seed()) {
   spdlog::set_level(spdlog::level::off);
-  OverloadScenario scenario(get_test_seed(), make_options(bottleneck, reservation_fraction));
+  OverloadScenario scenario(seed, make_options(bottleneck, reservation_fraction));
   LoadedVolume* snapshot =
       &scenario.add_snapshot_export("host0", *scenario.get_large_volumes().front());
   snapshot->load = {.write_fraction = 0, .queue_depth = 1};
@@ -48,9 +49,16 @@ TEST(ExportOverloadTest, TenantsKeepTheirPaidRatesBesideLargeReadsOfAnExport) {
   const ExportOutcome outcome =
       measure_export(Bottleneck::kHostCpu, 0.7,
                      {.request_bytes = 256 * kKiB, .write_fraction = 0, .queue_depth = 256});
+  expect_at_least("worst_tenant_window", outcome.worst_tenant_window, 0.9);
+  expect_at_least("export_iops", outcome.export_iops, 100);
+}
+
+TEST(ExportOverloadTest, TenantsKeepTheirPaidRatesBesideLargeReadsOfAnExportWithOtherSeed) {
+  const ExportOutcome outcome = measure_export(
+      Bottleneck::kHostCpu, 0.7,
+      {.request_bytes = 256 * kKiB, .write_fraction = 0, .queue_depth = 256}, /*seed=*/9);
   expect_at_least("worst_tenant_window", outcome.worst_tenant_window, 0.9,
                   ExpectedFailure{.regression_limit = 0.75, .is_deterministic = false});
-  expect_at_least("export_iops", outcome.export_iops, 100);
 }
 
 TEST(ExportOverloadTest, ManyExportsTakeNoPaidRateThatFits) {

@@ -87,8 +87,7 @@ INSTANTIATE_TEST_SUITE_P(
                                  {.bottleneck = Bottleneck::kHostCpu, .large_load = kReads},
                                  "fair_share"},
                     OverloadCase{"CacheDevice", {Bottleneck::kCacheDevice}, "fair_share"},
-                    OverloadCase{
-                        "Backend", {Bottleneck::kBackend}, "backend_saturated", make_failure(0.83)},
+                    OverloadCase{"Backend", {Bottleneck::kBackend}, "backend_saturated"},
                     OverloadCase{"BackendWithReadBurst",
                                  {.bottleneck = Bottleneck::kBackend,
                                   .large_count = 6,
@@ -96,6 +95,15 @@ INSTANTIATE_TEST_SUITE_P(
                                   .large_load = {.write_fraction = 0.3, .queue_depth = 256}},
                                  "backend_saturated"}),
     testing::PrintToStringParamName());
+
+TEST(BackendOverloadTest, GoodputHoldsWithOtherSeed) {
+  spdlog::set_level(spdlog::level::off);
+  OverloadScenario scenario(/*seed=*/2, {Bottleneck::kBackend});
+  scenario.run_for(1s);
+  scenario.set_overloaded(true);
+  expect_at_least("goodput_of_peak", scenario.compute_goodput_of_peak(scenario.run_for(5s)), 0.9,
+                  make_failure(0.8));
+}
 
 double measure_large_mixed_requests(std::uint64_t seed) {
   spdlog::set_level(spdlog::level::off);
@@ -129,8 +137,7 @@ TEST(CacheDeviceOverloadTest, SmallVolumesKeepTheirPaidRatesBesideLargeMixedRequ
        .large_load = {.request_bytes = 64 * kKiB, .write_fraction = 0.3, .queue_depth = 32}});
   scenario.set_overloaded(true);
   expect_at_least("worst_window",
-                  find_worst_window(scenario.get_small_volumes(), scenario.run_for(5s)), 0.9,
-                  make_failure(0.55));
+                  find_worst_window(scenario.get_small_volumes(), scenario.run_for(5s)), 0.9);
 }
 
 TEST(GoodputCheckTest, FailsWhileOneStorageNodeInEachOfTwoRacksIsPaused) {

@@ -233,7 +233,7 @@ TEST_F(PaidRateTest, BudgetBelowOneSecondCoversTheLossOfAStorageNode) {
   simulator_.run_for(2s);
   cluster_->set_paused(cluster_->get_node("storage0"), true);
   expect_at_least("worst_window", measure_worst_window(2s), kWindowTarget,
-                  ExpectedFailure{.regression_limit = 0.15, .is_deterministic = false});
+                  ExpectedFailure{.regression_limit = 0.15});
 }
 
 TEST(SmallBudgetTest, WritesBelowHalfOfTheBudgetAreNotDelayed) {
@@ -271,12 +271,7 @@ TEST_F(PaidRateTest, BudgetTooSmallForSyncLatencyIsReported) {
   set_sync_latency(0s);
   set_reservation_fraction(0.4);
   simulator_.run_for(5s);
-  std::ptrdiff_t report_count = 0;
-  for (int count = 0; count < 8; ++count, simulator_.run_for(1s)) {
-    report_count += std::ranges::count(list_throttle_reasons(), "backend_latency");
-  }
-  expect_at_most("report_count", static_cast<double>(report_count), 0,
-                 ExpectedFailure{.regression_limit = 6, .is_deterministic = false});
+  EXPECT_THAT(list_throttle_reasons(), testing::Not(testing::Contains("backend_latency")));
 }
 
 }  // namespace

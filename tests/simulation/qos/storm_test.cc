@@ -53,11 +53,7 @@ class StormTest : public testing::Test {
     scenario->run_for(2s);
     EXPECT_GE(find_worst_window(bystanders, scenario->run_for(2s)), kWindowTarget);
     EXPECT_GT(get_status().dirty_bytes(), 16 * kMiB);
-    // The drives have no price for moments.
-    for (int count = 0; get_status().saturated_shard_count() == 0; ++count) {
-      ASSERT_LT(count, 10);
-      scenario->run_for(100ms);
-    }
+    EXPECT_GT(get_status().saturated_shard_count(), 0);
     start_time = scenario->get_simulator().get_elapsed_time();
   }
 

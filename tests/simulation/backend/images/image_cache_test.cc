@@ -51,8 +51,13 @@ TEST(ImageCacheTest, HalfWrittenCloneGetsShareOfPlainVolumeWithTwoBackThreads) {
 
 TEST(ImageCacheTest, EqualWeightsGetEqualRatesOnUnequalStorageShards) {
   const double ratio = measure_clone_to_plain_ratio(get_test_seed(), std::nullopt);
+  expect_at_most("higher_to_lower_rate_ratio", std::max(ratio, 1 / ratio), 1.1);
+}
+
+TEST(ImageCacheTest, EqualWeightsGetEqualRatesOnUnequalStorageShardsWithOtherSeed) {
+  const double ratio = measure_clone_to_plain_ratio(/*seed=*/7, std::nullopt);
   expect_at_most("higher_to_lower_rate_ratio", std::max(ratio, 1 / ratio), 1.1,
-                 ExpectedFailure{.regression_limit = 1.4, .is_deterministic = false});
+                 ExpectedFailure{.regression_limit = 2.4, .is_deterministic = false});
 }
 
 TEST(ImageCacheTest, CloneReadsThroughEveryShardWhileManagersAreDown) {

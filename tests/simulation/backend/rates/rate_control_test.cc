@@ -113,7 +113,7 @@ TEST_P(FleetTest, ReservationsHoldWhileOneNodeHasHalfItsSpeed) {
     constexpr double kMaxUtilization = (1 + (kNodeCount - 1) / 2) / kNodeCount;
     expect_at_least("utilization", load_.get_utilization(), kUtilizationTarget * kMaxUtilization);
   } else {
-    verify_utilization(select_if_writing({.regression_limit = 0.85, .is_deterministic = false}));
+    verify_utilization();
   }
   verify_no_eviction();
 }
@@ -198,8 +198,7 @@ TEST_P(FleetTest, RebuildProgressesAndReservationsHold) {
   load_.measure_for(StripeClusterOptions().controller.replacement_delay);
   verify_worst_window(kDisturbedWindowTarget, select_if_writing(kLowWindow));
   load_.measure_for(3s);
-  verify_worst_window(kDisturbedWindowTarget,
-                      ExpectedFailure{.regression_limit = 0.75, .is_deterministic = false});
+  verify_worst_window(kDisturbedWindowTarget);
   verify_utilization(kLowUtilization);
   EXPECT_GT(cluster.check_redundancy().load.usage_by_node.at("storage0").copied_bytes,
             300 * kBlockSize);
@@ -274,10 +273,7 @@ TEST_P(WeightTest, SpareCapacityFollowsWeightsOfAnyScale) {
   load.measure_for(2s);
   const double unit_iops = (load.get_iops(0) + load.get_iops(1) + load.get_iops(2) - 3000) / 7;
   for (std::size_t index = 0; index < tenants.size(); ++index) {
-    constexpr ExpectedFailure kUnequalReaders{.regression_limit = 0.16, .is_deterministic = false};
-    expect_at_most(fmt::format("deviation{}", index),
-                   std::abs((load.get_iops(index) - 1000) / unit_iops / (1 << index) - 1), 0.1,
-                   is_writing ? std::nullopt : std::optional(kUnequalReaders));
+    EXPECT_NEAR((load.get_iops(index) - 1000) / unit_iops / (1 << index), 1, 0.1);
   }
   expect_at_least("utilization", load.get_utilization(), kUtilizationTarget);
 }
