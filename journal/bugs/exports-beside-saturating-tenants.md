@@ -52,7 +52,7 @@ An independent tester (a model) showed both on real processes, with `backup_star
 | No second window (2 seeds) | 0.80 |
 | The export's share of the windows by weight | 0.86 to 1.09 |
 | At most 128 KiB | 0.90 to 1.05 |
-| At most 64 KiB (chosen) | 0.92 to 1.51, and 0.86 with another seed, so that test is an expected failure |
+| At most 64 KiB (chosen) | 0.92 to 1.51, and 0.86 with another seed |
 
 Both scripts pass, in single runs on a busy machine. The backup of 24 MiB takes 13 s, and the tenants' median window is 1.26 to 1.74 beside the export, against
 0.07 before. It is 1.49 beside a deep reader of an ordinary volume.

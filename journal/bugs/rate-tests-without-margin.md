@@ -42,7 +42,8 @@ during a step that would soon have stopped it. Real overload of a host's back th
 
 ## Open
 
-These miss with some seeds, and are expected failures with their targets unchanged.
+These miss with some seeds. Those that pass with the default seed keep their strict assertions. The backend's goodput, the export and the
+equal weights have a second test with a seed that misses, as an expected failure.
 
 | Test | Worst value | Cause |
 |---|---|---|
@@ -53,4 +54,5 @@ These miss with some seeds, and are expected failures with their targets unchang
 | `OversubscribedVolumesDegradeInProportion/Reads` | Shares differ by 16% | Not traced |
 | `RebuildProgresses*`, `ReservationsHoldWhileOneNodeHasHalfItsSpeed/Mixed`, `WeightTest` | 0.84; just below 0.9; 11% | Not traced |
 | `EqualWeightsGetEqualRates*` | 1.96 | The seed chooses the drives, and a reader pays the prices of those that it uses |
+| `SpareCapacityFollowsWeightsWithABudgetOfThreeSeconds` | A utilization of 0.83 with seed 7, which passed before | Not traced |
 | `BudgetTooSmallForSyncLatencyIsReported` | The report outlasted the slow syncs once | Not traced |

@@ -56,7 +56,7 @@ TEST(ExportOverloadTest, TenantsKeepTheirPaidRatesBesideLargeReadsOfAnExport) {
 TEST(ExportOverloadTest, TenantsKeepTheirPaidRatesBesideLargeReadsOfAnExportWithOtherSeed) {
   const ExportOutcome outcome = measure_export(
       Bottleneck::kHostCpu, 0.7,
-      {.request_bytes = 256 * kKiB, .write_fraction = 0, .queue_depth = 256}, /*seed=*/9);
+      {.request_bytes = 256 * kKiB, .write_fraction = 0, .queue_depth = 256}, /*seed=*/5);
   expect_at_least("worst_tenant_window", outcome.worst_tenant_window, 0.9,
                   ExpectedFailure{.regression_limit = 0.75, .is_deterministic = false});
 }
