@@ -111,8 +111,11 @@ overruled by `--accept-rollback-risk`: a survivor that lacks an acknowledged wri
 
 A witness that received a commit and returns empty still leaves up to 10 s; `EmptiedWitnessTest` is an expected failure.
 `LostWitnessTest` shows that this run has the bytes of a power loss that one cache device did not survive. So no rule of
-recovery serves the latter and refuses the former. It is no impossibility: refusing both would need an operator for volumes
-with two intact copies, and a root commit for every volume ten times a second is 700,000 a second in a fleet.
+recovery serves the latter and refuses the former. It is no impossibility, and a fix is left to try, which a second reader (a model)
+proposed: record the witness's device generation, and treat an emptied witness like an absent one, which needs
+`--accept-rollback-risk`. That costs only availability, for volumes with two intact copies.
+
+The argument below covers only the instant of the acknowledgement, not these windows.
 
 ## What remains
 

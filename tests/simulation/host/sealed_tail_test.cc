@@ -390,6 +390,8 @@ TEST_F(MissedDropTest, CopyThatMissedTheDropServesAfterTheLossOfTheOther) {
   lose_holder_after_seal();
   Future<Status> attach = attach_volume(*mirror);
   simulator->run_for(12s);
+  // Only the root shows that the tail took effect.
+  ASSERT_FALSE(attach.is_ready());
   set_backend_reachable_from_hosts(true);
   ASSERT_OK(run_operation(std::move(attach)));
   EXPECT_EQ(read_block(*mirror, 0), 1);
