@@ -12,6 +12,10 @@ managers. A log has two copies and a root three. If etcd has every journal's pos
 **Wrong guess.** At first it refused only the volumes with a newer log, since the rolled-back replicas agreed with etcd. An
 independent tester (a model) then got a grown volume with its old size, with `restore_trusts_rolled_back_state.py`.
 
+Another tester's `repeated_restore_lifts_refusal.py` then lifted that refusal with a second restore, from the same rolled-back
+replicas. The refusal now stores a key, and no lift happens while a node offers its replica from before it. So every replica
+node's true state directory must return, and in one restore.
+
 A lease holder also refuses a volume whose root has a larger size than its record, until `volume update` gives it that size.
 
 **Cost.** A registration has about 15 bytes more for each volume in the log.
@@ -21,14 +25,13 @@ A lease holder also refuses a volume whose root has a larger size than its recor
 **Not fixed, although possible.** If the only evidence is a root's later epoch or snapshot, the managers do not stop. The storage
 nodes would have to register with each root's state. A volume whose root is ahead of its log is refused by itself.
 
-A command that changes no device leaves no evidence. In both runs etcd and all state directories are copied, and later
-every machine stops and gets those copies back. In the first, `volume update` succeeded in between; in the second,
-nothing did. No device differs, so all bytes are identical. The first must stop for a restore. The second is an ordinary
-restart, and must serve. The same holds if the devices that differ are down, or if etcd is empty and only new nodes run:
-that equals the creation of a cluster.
+**Open, with a fix left to try.** A command that changes no device leaves no evidence that a manager reads. Storing a position on the
+drives with each command would end that, and make commands wait for the drives
+([restore-from-roots.md](../decisions/restore-from-roots.md)). It was not built.
 
-Storing a position on the drives with each command would move the limit to their rollback, and make commands wait for the
-drives ([restore-from-roots.md](../decisions/restore-from-roots.md)). It was not built.
+No fix exists only if the drives and the managers' audit logs are rolled back too. A run with a `volume update` after the copies, and
+one without, then have identical bytes; the first must stop, and the second is an ordinary restart. An earlier version of this file
+claimed that for intact drives, which a second reader (a model) refuted.
 
 ## Tests
 

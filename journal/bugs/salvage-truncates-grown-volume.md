@@ -12,8 +12,8 @@ beyond the recorded size. The legacy layer of such a volume reaches to its last 
 Growing the source's record was rejected, because a lift keeps the larger size. Unwritten blocks at the real end remained
 unknown, and a file system that had grown would not mount. So each commit of the guest's writes now stores the size in the root.
 
-**What remains.** In two runs a volume is destaged, the metadata is backed up, and etcd and the state directories are destroyed. Only in the
-first, the volume grew before that. No commit followed, so the survivors have identical bytes. The copy has the size of its last commit.
+**Open, with a fix left to try.** A growth after the last commit reaches no root, so the copy lacks it. `volume update --size` could commit
+the size before it returns, which would make it wait for the root's drives. I first called this impossible, and a second reader (a model) refuted that.
 `RefusalLimitsTest.SalvagedCopyHasTheGrowthAfterTheLastCommit` is the expected failure.
 
 **Test.** `JournalLossTest.SalvageIncludesTheBlocksBeyondTheSizeInTheBackup`. The legacy layer's part has no test, since

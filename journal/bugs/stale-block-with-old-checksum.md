@@ -20,11 +20,11 @@ unreadable, since nothing shows which copy is right. It is served once two copie
 **Wrong guess.** This was once called impossible to fix, because a group with one running replica must serve. It need not: it can wait.
 
 **What remains.** "A was written, then B, and the device lost B" and "A was written twice" leave the same bytes on that
-device, and on each one that was rebuilt from it. If only those remain, or two of them answer while the third node is down, the first
+device, and on each one that was rebuilt from it. If only those remain, the first
 history needs an error and the second an answer. The guarantees state that as an assumption.
 
-The second half is the weaker one. There the third node exists, and the conversion could wait for it. But in a third run that node is destroyed
-at that moment, after "A was written twice". The running machines cannot tell it from the first, and must serve, since they have lost one machine.
+**Open, with a fix left to try.** The block is also served if two stale copies answer while the third node is only down. These rare blocks
+could wait for that node or its `node remove`, or be served without being stored and freed. Neither was tried.
 
 **Tests.** `FrozenChunksTest.LostWriteOfFirstReleaseIsDetected` and `WeakBlockTest`.
 `LostWriteOfFirstReleaseIsDetectedWithoutItsOnlyHolder` is the expected failure.

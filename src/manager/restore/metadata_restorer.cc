@@ -82,6 +82,18 @@ std::uint64_t find_max_stored_generation(const RestoreReports& reports) {
   return generation;
 }
 
+// True if a node still offers a replica from before the refusal that is known to be rolled back.
+bool has_outdated_replica(const RestoreSources& sources, std::uint64_t restore_id) {
+  const RestoreSource* current = sources.select_source(Evidence::kCurrent);
+  const auto offers_replica = [restore_id](const auto& entry) {
+    const auto former = entry.second.former_reports().find(restore_id);
+    return former != entry.second.former_reports().end() && former->second.has_replica_position();
+  };
+  return current != nullptr &&
+         find_snapshot_entry(current->snapshot, make_outdated_journals_key(restore_id)).value &&
+         std::ranges::any_of(sources.get_reports(Evidence::kCurrent), offers_replica);
+}
+
 }  // namespace
 
 void MetadataRestorer::register_methods(RpcServer& server) {
@@ -400,7 +412,8 @@ Result<FormerPlans> MetadataRestorer::make_former_plans(const Command& command,
   for (const proto::Refusal& refusal : sources.get_refusals()) {
     const Evidence evidence{refusal.restore_id()};
     const RestoreSource* source = sources.select_source(evidence);
-    if (source == nullptr || !sources.list_needed_replicas(evidence).empty()) {
+    if (source == nullptr || !sources.list_needed_replicas(evidence).empty() ||
+        has_outdated_replica(sources, refusal.restore_id())) {
       continue;
     }
     Result<RestorePlan> former_plan = make_former_plan(*source, evidence, absent_nodes);

@@ -647,6 +647,9 @@ class RestorePlanner {
         }
       }
     }
+    if (are_journals_silent && !general_cause_.empty()) {
+      plan_.values.emplace(make_outdated_journals_key(input_.restore_id), "1");
+    }
   }
 
   // Without a proof, an image may have been deleted with its snapshot, so it must get no new clone.
@@ -867,6 +870,10 @@ class RestorePlanner {
 };
 
 }  // namespace
+
+std::string make_outdated_journals_key(std::uint64_t restore_id) {
+  return fmt::format("{}outdated/{:016x}", kRefusalKeyPrefix, restore_id);
+}
 
 Result<RestorePlan> plan_restore(const RestoreInput& input) {
   return RestorePlanner(input).make_plan();

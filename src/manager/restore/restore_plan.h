@@ -45,6 +45,9 @@ struct RestorePlan {
   std::set<ReportingShard> unregistered_shards;
 };
 
+// The key exists if devices have shown that the journals from before that refusal were rolled back.
+std::string make_outdated_journals_key(std::uint64_t restore_id);
+
 // Fails with kTimeout, naming the nodes, while a shard that may know a later record has not
 // reported. Keys that it does not know are copied unchanged.
 Result<RestorePlan> plan_restore(const RestoreInput& input);

@@ -97,7 +97,7 @@ def test_manager_that_missed_a_revocation_refuses_the_name_on_an_emptied_etcd(
     wait_until(lambda: "metadata restore" in cluster.run("status", expected_exit_code=None).stdout,
                "the manager knows of the loss")
     wait_until(lambda: "are revoked" in run_twinblk(
-        *command, config=config, expected_exit_code=None).stderr, "the name is refused", 20)
+        *command, config=config, expected_exit_code=None).stderr, "the name is refused", 10)
     assert "metadata restore" in cluster.run("status", expected_exit_code=None).stdout
     cluster.run("metadata", "restore")
     assert "are revoked" in run_twinblk("volume", "delete", "kept", config=config,

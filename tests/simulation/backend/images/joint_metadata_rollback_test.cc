@@ -63,6 +63,17 @@ TEST_F(JointMetadataRollbackTest, RootOfALaterVolumeShowsIt) {
   EXPECT_EQ(read_blocks("source", {0, 256}), 1);
 }
 
+TEST_F(JointMetadataRollbackTest, RolledBackReplicasLiftNothing) {
+  start_cluster();
+  copy_metadata();
+  create_volume("lost");
+  roll_back_metadata();
+  ASSERT_EQ(restore_backup(), 1);
+  EXPECT_EQ(restore_backup(), 1);
+  restore_request.set_abandon_refusals(true);
+  EXPECT_EQ(restore_backup(), 1);
+}
+
 TEST_F(JointMetadataRollbackTest, DestagedWriteOfALaterAttachmentRefusesTheVolume) {
   start_cluster();
   apply_command(&Manager::destage_volume, "source");
