@@ -29,6 +29,7 @@ struct BackendThrottling {
   double iops = 0;                 // See qos::VolumePacer::get_target_iops().
   bool is_oversubscribed = false;  // It gets less than its paid rate.
   bool is_host_saturated = false;  // This host's threads or link limit it, not the storage nodes.
+  bool has_transit_queue = false;  // The same, and they delay its requests by milliseconds.
   Duration write_latency{};        // Of write(), without the rate controller's delay.
   // The progress of the commit that ends at this sequence.
   Sequence commit_sequence{};
