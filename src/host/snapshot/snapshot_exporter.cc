@@ -19,7 +19,8 @@ void SnapshotExporter::register_methods(RpcServer& server) {
 Future<> SnapshotExporter::sync_continuously() {
   constexpr Duration kSyncInterval = std::chrono::seconds(2);
   while (true) {
-    if (!is_synchronized_ || !exports_.empty()) {
+    if (!is_synchronized_ || !exports_.empty() ||
+        metadata_generation_ != context_.manager.get_journal().get_generation()) {
       std::ignore = co_await sync_.request_read();
     }
     co_await context_.loop.sleep_for(kSyncInterval);
@@ -29,6 +30,7 @@ Future<> SnapshotExporter::sync_continuously() {
 Future<Status> SnapshotExporter::sync_exports() {
   constexpr Duration kManagerTimeout = std::chrono::seconds(5);
   is_synchronized_ = false;
+  metadata_generation_ = context_.manager.get_journal().get_generation();
   const ShardOptions& shard = context_.options.shard;
   proto::ListSnapshotExportsRequest request;
   request.set_name(shard.node_name);

@@ -13,7 +13,7 @@ namespace twinblk {
 class RpcServer;
 
 // Makes one shard's read-only exports follow their records. It reads those when it starts, when a
-// manager asks, and periodically while it has an export.
+// manager asks, after a restore, and periodically while it has an export.
 class SnapshotExporter {
  public:
   explicit SnapshotExporter(ShardContext& context)
@@ -37,6 +37,7 @@ class SnapshotExporter {
   ShardContext& context_;
   std::map<std::uint64_t, ServedExport> exports_;  // By id.
   bool is_synchronized_ = false;
+  std::uint64_t metadata_generation_ = 0;  // At the start of the latest read.
   CoalescedRead sync_{[this] { return sync_exports(); }};
   Future<> task_;
 };

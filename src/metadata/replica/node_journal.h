@@ -38,6 +38,8 @@ class NodeJournal {
   NodeJournal(EventLoop& loop, RpcClient& rpc_client, const ShardOptions& shard,
               NodeJournalOptions options);
 
+  // Of the metadata that this shard saw last. Each restore raises it.
+  std::uint64_t get_generation() const { return position_.generation(); }
   // The payload for a request to a manager.
   BufferList encode_position() const { return encode_payload(make_request_position()); }
   // Records a manager's response. If it fails, with kUnavailable, the caller must not act on the

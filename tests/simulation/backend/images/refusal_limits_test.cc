@@ -137,6 +137,23 @@ TEST_F(RefusalLimitsTest, ExportOfADeletedVolumeReturnsWithTheLift) {
   EXPECT_EQ(read_blocks("source@s", {0, 256}), 1);
 }
 
+TEST_F(RefusalLimitsTest, ExportReturnsWithTheLiftOnAHostThatKeepsRunning) {
+  start_cluster();
+  export_snapshot_of_deleted_volume();
+  take_backup();
+  ASSERT_NO_FATAL_FAILURE(refuse_volumes());
+  simulator.run_for(10s);
+  for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+    cluster->crash_node(*node, CrashMode::kProcessKill);
+    node->journals = absent_journals.at(node->name);
+    cluster->start_node(*node);
+  }
+  simulator.run_for(3s);
+  ASSERT_EQ(restore_backup(), 0);
+  ASSERT_NE(guests["source@s"], nullptr);
+  EXPECT_EQ(read_blocks("source@s", {0, 256}), 1);
+}
+
 TEST_F(RefusalLimitsTest, EndedExportOfADeletedVolumeIsNotServedAgain) {
   start_cluster();
   export_snapshot_of_deleted_volume();
