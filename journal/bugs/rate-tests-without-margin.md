@@ -42,17 +42,17 @@ during a step that would soon have stopped it. Real overload of a host's back th
 
 ## Open
 
-These miss with some seeds. Those that pass with the default seed keep their strict assertions. The backend's goodput, the export and the
+These miss with some seeds. Those that pass with the default seed keep their strict assertions. The backend's goodput, the export, the cache device, both utilizations, the latency report and the
 equal weights have a second test with a seed that misses, as an expected failure.
 
 | Test | Worst value | Cause |
 |---|---|---|
 | `OverloadTest/Backend`, goodput of 0.9 | 0.85, as before; about 3 of 5 seeds | The drives are saturated, half by merges. The reference is the better of two seconds, and ranges from 6,000 to 8,200 |
-| `CacheDeviceOverloadTest` | 0.74 | Collection at a zero price delays small budgets' commits, probably in the host's thread |
+| `CacheDeviceOverloadTest` | 0.59, with 1 of 29 seeds | Collection at a zero price delays small budgets' commits, probably in the host's thread |
 | `TenantsKeepTheirPaidRatesBesideLargeReadsOfAnExport` | 0.86 | Not traced |
 | `GoodputReturnsAfterFaults` | One case of three | Its goodput is 0.35 of the peak, and writers with 10 paid IOPS can stop |
 | `OversubscribedVolumesDegradeInProportion/Reads` | Shares differ by 16% | Not traced |
 | `RebuildProgresses*`, `ReservationsHoldWhileOneNodeHasHalfItsSpeed/Mixed`, `WeightTest` | 0.84; just below 0.9; 11% | Not traced |
 | `EqualWeightsGetEqualRates*` | 1.96 | The seed chooses the drives, and a reader pays the prices of those that it uses |
 | `SpareCapacityFollowsWeightsWithABudgetOfThreeSeconds` | A utilization of 0.83 with seed 7, which passed before | Not traced |
-| `BudgetTooSmallForSyncLatencyIsReported` | The report outlasted the slow syncs once | Not traced |
+| `BudgetTooSmallForSyncLatencyIsReported` | The report recurs over 5 s after the slow syncs, with 5 of 14 seeds | Not traced |

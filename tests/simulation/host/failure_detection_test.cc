@@ -2,6 +2,7 @@
 
 #include "base/probe.h"
 #include "proto/stripe_placement.pb.h"
+#include "support/checkers/targets/target_check.h"
 #include "support/cluster/scenario_fixture.h"
 
 namespace twinblk {
@@ -186,6 +187,23 @@ TEST_F(SlowStorageTest, ReadmittedNodeThatIsStillSlowDoesNotStallWritesAgain) {
   set_think_time(20ms);
   simulator->run_for(5s);
   expect_write_latency_below(400ms);
+}
+
+TEST_F(SlowStorageTest, DriveThatStaysSlowIsSuspendedOnlyOnce) {
+  start_load(8 * kMiB, {});
+  get_slow_device().quota_count = 5;
+  set_think_time(50ms);
+  int suspension_count = 0;
+  bool was_suspended = false;
+  for (Duration elapsed_time{}; elapsed_time < 15s; elapsed_time += 100ms) {
+    simulator->run_for(100ms);
+    const bool is_suspended = has_suspended_drive();
+    suspension_count += is_suspended && !was_suspended ? 1 : 0;
+    was_suspended = is_suspended;
+  }
+  ASSERT_GT(suspension_count, 0);
+  expect_at_most("suspension_count", suspension_count, 1,
+                 ExpectedFailure{.regression_limit = 6, .is_deterministic = false});
 }
 
 // I13 keeps the slow node in the groups that it shares with the emptied one. Suspending it takes

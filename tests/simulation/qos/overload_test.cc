@@ -128,16 +128,23 @@ TEST(StorageCpuOverloadTest, LargeMixedRequestsKeepTheirPaidRatesWithOtherSeeds)
                   0.9);
 }
 
-TEST(CacheDeviceOverloadTest, SmallVolumesKeepTheirPaidRatesBesideLargeMixedRequests) {
+double measure_small_volumes_on_saturated_cache(std::uint64_t seed) {
   spdlog::set_level(spdlog::level::off);
   OverloadScenario scenario(
-      get_test_seed(),
-      {.bottleneck = Bottleneck::kCacheDevice,
-       .large_count = 8,
-       .large_load = {.request_bytes = 64 * kKiB, .write_fraction = 0.3, .queue_depth = 32}});
+      seed, {.bottleneck = Bottleneck::kCacheDevice,
+             .large_count = 8,
+             .large_load = {.request_bytes = 64 * kKiB, .write_fraction = 0.3, .queue_depth = 32}});
   scenario.set_overloaded(true);
-  expect_at_least("worst_window",
-                  find_worst_window(scenario.get_small_volumes(), scenario.run_for(5s)), 0.9);
+  return find_worst_window(scenario.get_small_volumes(), scenario.run_for(5s));
+}
+
+TEST(CacheDeviceOverloadTest, SmallVolumesKeepTheirPaidRatesBesideLargeMixedRequests) {
+  expect_at_least("worst_window", measure_small_volumes_on_saturated_cache(get_test_seed()), 0.9);
+}
+
+TEST(CacheDeviceOverloadTest, SmallVolumesKeepTheirPaidRatesWithOtherSeed) {
+  expect_at_least("worst_window", measure_small_volumes_on_saturated_cache(/*seed=*/29), 0.9,
+                  make_failure(0.4));
 }
 
 TEST(GoodputCheckTest, FailsWhileOneStorageNodeInEachOfTwoRacksIsPaused) {

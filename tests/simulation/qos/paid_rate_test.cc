@@ -192,6 +192,18 @@ class PaidRateTest : public testing::Test {
     return {reasons.begin(), reasons.end()};
   }
 
+  // Expects `backend_latency` during slow syncs, and returns 5 s after their end.
+  void run_slow_syncs_and_recover() {
+    start_guests({100, 100, 100}, 8 * kMiB);
+    set_sync_latency(200ms);
+    simulator_.run_for(3s);
+    ASSERT_LT(measure_worst_window(2s), kWindowTarget);
+    EXPECT_THAT(list_throttle_reasons(), testing::Contains("backend_latency"));
+    set_sync_latency(0s);
+    set_reservation_fraction(0.4);
+    simulator_.run_for(5s);
+  }
+
   void expect_saturation() {
     EXPECT_THAT(list_throttle_reasons(), testing::Contains("backend_saturated"));
   }
@@ -263,15 +275,26 @@ TEST_F(PaidRateTest, WritersKeepPaidRateOnDevicesWithSlowSyncs) {
 }
 
 TEST_F(PaidRateTest, BudgetTooSmallForSyncLatencyIsReported) {
-  start_guests({100, 100, 100}, 8 * kMiB);
-  set_sync_latency(200ms);
-  simulator_.run_for(3s);
-  ASSERT_LT(measure_worst_window(2s), kWindowTarget);
-  EXPECT_THAT(list_throttle_reasons(), testing::Contains("backend_latency"));
-  set_sync_latency(0s);
-  set_reservation_fraction(0.4);
-  simulator_.run_for(5s);
+  ASSERT_NO_FATAL_FAILURE(run_slow_syncs_and_recover());
   EXPECT_THAT(list_throttle_reasons(), testing::Not(testing::Contains("backend_latency")));
+}
+
+class LatencyReportTest : public PaidRateTest {
+ protected:
+  LatencyReportTest() : PaidRateTest(/*seed=*/4) {}
+};
+
+TEST_F(LatencyReportTest, BackendLatencyEndsWithItsCauseWithOtherSeed) {
+  ASSERT_NO_FATAL_FAILURE(run_slow_syncs_and_recover());
+  constexpr int kSampleCount = 40;
+  double report_count = 0;
+  for (int index = 0; index < kSampleCount; ++index) {
+    report_count +=
+        static_cast<double>(std::ranges::count(list_throttle_reasons(), "backend_latency"));
+    simulator_.run_for(250ms);
+  }
+  expect_at_most("reported_fraction", report_count / kSampleCount, 0,
+                 ExpectedFailure{.regression_limit = 0.5, .is_deterministic = false});
 }
 
 }  // namespace

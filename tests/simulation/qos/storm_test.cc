@@ -237,6 +237,31 @@ TEST_F(StormTest, OversubscriptionByAReaderWithAShortQueueIsReportedUntilItsRate
   EXPECT_EQ(sample_oversubscription(100ms), 0);
 }
 
+// No drive has a fault, but units wait in the drives' queues. The cluster has 24 groups.
+TEST_F(StormTest, SaturatedDrivesDegradeNoGroup) {
+  scenario.emplace(get_test_seed(), options);
+  for (std::size_t index = 0; index < options.host_count; ++index) {
+    movers.push_back(&scenario->add_volume(get_host(index), 64 * kMiB, 20, /*fill_bytes=*/0));
+  }
+  limit_backend(10ms);
+  set_mover_load({.request_bytes = 256 * kKiB, .write_fraction = 1, .queue_depth = 32});
+  scenario->run_for(2s);
+  constexpr int kSampleCount = 40;
+  double group_count_sum = 0;
+  for (int index = 0; index < kSampleCount; ++index) {
+    scenario->run_for(250ms);
+    const admin::v1::ClusterStatus status = get_status();
+    ASSERT_NE(status.health(), "critical");
+    for (const std::string& problem : status.problems()) {
+      if (problem.ends_with("groups lack verified units")) {
+        group_count_sum += std::stoi(problem);
+      }
+    }
+  }
+  expect_at_most("mean_degraded_group_count", group_count_sum / kSampleCount, 0,
+                 ExpectedFailure{.regression_limit = 10, .is_deterministic = false});
+}
+
 TEST_F(StormTest, ReportedCapacityIsNearWhatAnOverwriterGets) {
   options.storage_count = 3;
   options.cache_size_bytes = 16 * kMiB;

@@ -13,7 +13,8 @@ constexpr int kDeviceIops = 667;
 constexpr std::uint64_t kLargeCacheBytes = 320 * kMiB;
 
 // Returns the lowest spare rate of three writers, divided by the share of its weight.
-double measure_worst_share(std::uint64_t cache_size_bytes, std::uint64_t seed_offset = 0) {
+double measure_worst_share(std::uint64_t cache_size_bytes, std::uint64_t seed_offset = 0,
+                           std::optional<ExpectedFailure> utilization_failure = std::nullopt) {
   spdlog::set_level(spdlog::level::off);
   spdlog::cfg::load_env_levels();
   LoadScenario scenario(get_test_seed() + seed_offset, {.host_count = 3,
@@ -47,7 +48,8 @@ double measure_worst_share(std::uint64_t cache_size_bytes, std::uint64_t seed_of
   const double initial_busy_seconds = sum_busy_seconds();
   const TimeInterval interval = scenario.run_for(4s);
   const double total_iops = compute_goodput(writers, interval);
-  expect_at_least("utilization", (sum_busy_seconds() - initial_busy_seconds) / 4 / 6, 0.85);
+  expect_at_least("utilization", (sum_busy_seconds() - initial_busy_seconds) / 4 / 6, 0.85,
+                  utilization_failure);
   if (cache_size_bytes == kLargeCacheBytes) {
     // With 3+3, each write takes two operations. A small budget's stripes are written twice.
     expect_at_least("goodput", total_iops / (3 * kDeviceIops), 0.75);
@@ -71,6 +73,11 @@ TEST(WriteWeightTest, SpareCapacityFollowsWeights) {
 TEST(WriteWeightTest, SpareCapacityFollowsWeightsWithABudgetOfThreeSeconds) {
   expect_at_least("worst_share", measure_worst_share(kLargeCacheBytes / 8), 0.9,
                   ExpectedFailure{.regression_limit = 0.5});
+}
+
+TEST(WriteWeightTest, BudgetOfThreeSecondsSaturatesTheDrivesWithOtherSeed) {
+  measure_worst_share(kLargeCacheBytes / 8, /*seed_offset=*/6,
+                      ExpectedFailure{.regression_limit = 0.72, .is_deterministic = false});
 }
 
 }  // namespace

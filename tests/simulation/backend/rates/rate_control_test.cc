@@ -282,6 +282,18 @@ INSTANTIATE_TEST_SUITE_P(RateControl, WeightTest,
                          ::testing::Combine(::testing::Values(1, 1'000'000'000),
                                             ::testing::Bool()));
 
+// The mixed load of ReservationsHoldWhileOneNodeHasHalfItsSpeed.
+TEST(RateControlTest, DrivesAreUtilizedWhileOneNodeHasHalfItsSpeedWithOtherSeed) {
+  TenantLoad load(make_fleet(Workload::kMixed), /*seed=*/9);
+  const double capacity_iops = load.sum_reservations().get_total() / 0.42;
+  load.set_total_iops(capacity_iops);
+  load.measure_for(700ms);
+  load.set_node_iops(0, capacity_iops / TenantLoad::kNodeCount / 2);
+  load.measure_for(2s);
+  expect_at_least("utilization", load.get_utilization(), kUtilizationTarget,
+                  ExpectedFailure{.regression_limit = 0.83, .is_deterministic = false});
+}
+
 // With about one seed in 25, a writer's rounds slip behind those of the others.
 TEST(RateControlTest, OversubscribedWritersKeepTheirShareInEveryWindow) {
   constexpr double kReservationFraction = 1.4;
