@@ -7,6 +7,6 @@ The documents had this limit. It has no script.
 **Fix.** They run on a detached thread. After 30 s the host starts without the device, and restarts once it opens. The
 creation of a new file has no timeout.
 
-**Test.** `test_unusable_cache.py::test_host_starts_although_opening_its_device_hangs`.
+**Test.** `test_unusable_cache.py::test_host_starts_although_opening_its_device_hangs` fails without the timeout.
 
 **Not fixed.** A state directory on a hung file system still blocks the start.

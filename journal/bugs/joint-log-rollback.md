@@ -108,6 +108,7 @@ the log. The arithmetic above does not apply, since only small clusters and the 
 busy volume ten root commits a second, and leaves about 100 ms, or 1 s after a witness falls silent. The tests are
 `RootDetectsTheRollbackInAClusterOfTwoHosts` and `RootDetectsTheRollbackWhileTheWitnessIsDown`. Unlike a witness host, the root is not
 overruled by `--accept-rollback-risk`: a survivor that lacks an acknowledged write stays refused, and only a salvage remains.
+`AcceptedRiskServesASurvivorThatIsOlderThanTheRoot` is an expected failure.
 
 A witness that received a commit and returns empty still leaves up to 10 s; `EmptiedWitnessTest` is an expected failure.
 `LostWitnessTest` shows that this run has the bytes of a power loss that one cache device did not survive. So no rule of

@@ -13,6 +13,7 @@ also reads the blocks that the parent and the legacy layer supply, and the salva
 Before it rejects a volume as intact, it runs that check, which also finds a page that is corrupt on all its drives.
 
 **Test.** `LostBlockReportTest`, and `LostMetadataSalvageTest.PageThatIsCorruptOnAllDrivesIsListedWithoutAnAbandonment`.
+`OverwritesUnderAnotherLeaseEndTheReportOfManyRanges` fails if a new lease holder does not read the lost entries.
 
 **Cost.** Each lease of such a volume reads its whole map once. The check of a clone reads its inherited blocks, and
 the salvage of an intact volume reads all of it before it is rejected.

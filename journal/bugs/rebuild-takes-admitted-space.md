@@ -12,7 +12,7 @@ are at most half of what the rebuild of any one server would leave, if it spread
 **Wrong turn.** The first limit applied to three racks too, and counted each rebuilt byte as a guest byte. In an outage of a half-empty cluster it cut the budgets to 1 MiB.
 
 **What remains.** The rebuild of several servers can still take more, if the host cannot destage during all of it. Its commit then waits until another volume frees space, a lost
-server returns or a drive is added.
+server returns or a drive is added. `FullBackendTest.AdmittedDataFitsAfterTheRebuildOfSeveralServers` is an expected failure.
 
 **Tests.** `FullBackendTest.AdmittedDataFitsAfterARebuildHasFilledADrive` fails without the fix. `SpaceTrackerTest.SharesFitIntoWhatTheRebuildOfAServerLeaves` covers the limit.
 

@@ -7,4 +7,5 @@ completion handler submitted it again at once.
 
 **Fix.** From the second refusal on, a timeout precedes the next submission. It doubles from 100 µs to 13 ms.
 
-**Test.** `TransferTest.RepeatedRefusalsDelayTheNextSubmission` checks the delays.
+**Test.** `TransferTest.RepeatedRefusalsDelayTheNextSubmission` checks the computed delays. It still passes if
+`file_device.cc` ignores them, so no test covers the timeout before the submission.

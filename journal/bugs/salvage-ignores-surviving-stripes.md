@@ -21,6 +21,7 @@ chunk was freed; it is now listed. That change has no test. A snapshot never rea
 
 **Test.** `DamagedMapTest.RemainingState*` and `StripesAloneYieldTheContentsAtAnyTime`;
 `LostMetadataSalvageTest.CopyHasTheBlocksOfALostCheckpoint` and `CopyHasTheCodedStripesOfADestroyedRoot`.
+`StripesAlone*` fails if the load without a root ignores the records that the search finds.
 
 **Cost.** The search reads one whole unit of each stripe that it visits.
 
@@ -30,7 +31,7 @@ An independent tester (a model) measured it with `lead_lost_checkpoint_salvage`:
 discarded data. Only `has_outdated_blocks` said so, while the earlier salvage had listed those blocks. No release had it.
 Without the checkpoint or the root, the salvage now copies what it finds and also lists every block that is not from the log.
 After a lost commit it lists the blocks that only the search finds. The tests are `DiscardedBlockOfALostCheckpointIsListed` and
-`BlockOfACommitBeforeTheLostOneIsCopiedAndListed`.
+`BlockOfACommitBeforeTheLostOneIsCopiedAndListed`. Both fail if the salvage ignores the unverified ranges.
 
 It also read that a salvage could share the older cached state of a running `volume check`. Each now loads its own. That has no test.
 

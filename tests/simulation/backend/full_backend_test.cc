@@ -2,6 +2,7 @@
 
 #include "backend/client/stripe_client.h"
 #include "metadata/placement/group_cache.h"
+#include "support/checkers/targets/target_check.h"
 #include "support/cluster/scripted_fixture.h"
 #include "support/faults/fault_injector.h"
 
@@ -244,6 +245,44 @@ TEST_F(FullBackendTest, AdmittedDataFitsAfterARebuildHasFilledADrive) {
   simulator->run_for(60s);
   set_units_reachable_from_hosts(true);
   ASSERT_OK(run_operation(destage_volume()));
+}
+
+TEST_F(FullBackendTest, AdmittedDataFitsAfterTheRebuildOfSeveralServers) {
+  options.host_count = 2;
+  options.storage_count = 5;
+  options.storage_rack_count = 5;
+  options.storage_size_bytes = 16 * kMiB;
+  options.cache_size_bytes = 128 * kMiB;
+  step_block_count = 64;
+  start_cluster();
+  while (end_block < 12 * kMiB / kBlockSize) {
+    ASSERT_OK(run_operation(write_next_step()));
+  }
+  ASSERT_OK(run_operation(destage_volume()));
+  simulator->run_for(3s);
+  set_units_reachable_from_hosts(false);
+  const Future<Status> held_write = write_until_held();
+  const std::uint64_t admitted_bytes = show_volume().dirty_bytes();
+  ASSERT_GT(admitted_bytes, 0U);
+  std::vector<SimulatedNode*> lost_nodes = cluster->list_nodes(NodeType::kStorage);
+  lost_nodes.resize(2);
+  for (SimulatedNode* node : lost_nodes) {
+    cluster->crash_node(*node, CrashMode::kPowerLoss);
+    simulator->run_for(20s);
+  }
+  set_units_reachable_from_hosts(true);
+  simulator->run_for(10s);
+  EXPECT_THAT(get_status().problems(), Contains(HasSubstr("is full")));
+  expect_at_most(
+      "undestaged_fraction",
+      static_cast<double>(show_volume().dirty_bytes()) / static_cast<double>(admitted_bytes), 0,
+      ExpectedFailure{.regression_limit = 0.5});
+  // The destage completes once the servers return.
+  for (SimulatedNode* node : lost_nodes) {
+    cluster->start_node(*node);
+  }
+  ASSERT_OK(run_operation(destage_volume()));
+  EXPECT_EQ(read_backend_block(end_block - step_block_count - 1), 1);
 }
 
 TEST_F(FullBackendTest, ManagerThatCannotReachADriveLearnsItsFreedSpace) {

@@ -344,6 +344,36 @@ TEST_F(JointRollbackTest, RootDetectsTheRollbackWhileTheWitnessIsDown) {
   EXPECT_EQ(get_read_error(0), ErrorCode::kRefused);
 }
 
+// Until the survivor is served, the volume must be refused, so that `volume salvage` accepts it.
+TEST_F(JointRollbackTest, AcceptedRiskServesASurvivorThatIsOlderThanTheRoot) {
+  options.host_count = 2;
+  should_lose_witness = false;
+  start_and_overwrite_after_snapshots();
+  simulator->run_for(120ms);
+  cluster->crash_node(*mirror, CrashMode::kPowerLoss);
+  cluster->crash_node(*owner, CrashMode::kPowerLoss);
+  owner->devices.front()->restore_snapshot(snapshots[owner->name]);
+  cluster->start_node(*owner);
+  simulator->run_for(10s);
+  admin::v1::RemoveNodeRequest removal;
+  removal.set_name(mirror->name);
+  removal.set_accept_rollback_risk(true);
+  const auto response =
+      run_operation(cluster->call_manager_with_retries(&Manager::remove_node, removal, 20s));
+  ASSERT_OK(response.get_status());
+  cluster->start_node(cluster->add_node(NodeType::kHost, mirror->rack));
+  simulator->run_for(10s);
+  const Result<int> value = run_operation(get_guest(*owner).read_block(0));
+  if (value.is_ok()) {
+    EXPECT_EQ(*value, 1);
+  } else {
+    EXPECT_EQ(value.get_status().get_code(), ErrorCode::kRefused);
+    EXPECT_THAT(read_record().refusal(), testing::HasSubstr("before committed_sequence=2"));
+  }
+  expect_at_least("served_volume_count", value.is_ok() ? 1 : 0, 1,
+                  ExpectedFailure{.regression_limit = 0});
+}
+
 // The witness receives the write, and returns with an empty device.
 class EmptiedWitnessRun final : public JointRollbackTest {
  public:

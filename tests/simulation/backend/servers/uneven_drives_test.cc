@@ -1,6 +1,7 @@
 // Admission and collection count only the space that existing groups can use (B8).
 
 #include "server_fixture.h"
+#include "support/checkers/targets/target_check.h"
 
 namespace twinblk::stripe::testing {
 namespace {
@@ -72,6 +73,30 @@ TEST_P(UnevenDrivesTest, GrownClusterStopsAdmissionAndCollectsGarbage) {
   ASSERT_NO_FATAL_FAILURE(fill_cluster());
   EXPECT_GT(end_block_, first_end_block);
   expect_partial_discards_to_resume_writes();
+}
+
+TEST_P(UnevenDrivesTest, GrownClusterFillsItsNewDrives) {
+  constexpr std::size_t kOldServerCount = 6;
+  constexpr std::size_t kNewServerCount = 3;
+  start_cluster(
+      {.seed = GetParam(), .server_count = kOldServerCount, .drive_size_bytes = 32 * kMiB});
+  ASSERT_NO_FATAL_FAILURE(fill_cluster());
+  for (std::size_t rack_index = 0; rack_index < kNewServerCount; ++rack_index) {
+    cluster_->add_server(rack_index);
+  }
+  get_simulator().run_for(60s);
+  ASSERT_NO_FATAL_FAILURE(fill_cluster());
+  const auto compute_mean_allocated_bytes = [this](std::size_t first_index, std::size_t count) {
+    std::uint64_t total_bytes = 0;
+    for (std::size_t index = first_index; index < first_index + count; ++index) {
+      total_bytes += get_drive_status(index).allocated_bytes();
+    }
+    return static_cast<double>(total_bytes) / static_cast<double>(count);
+  };
+  expect_at_least("new_to_old_drive_usage_ratio",
+                  compute_mean_allocated_bytes(kOldServerCount, kNewServerCount) /
+                      compute_mean_allocated_bytes(0, kOldServerCount),
+                  0.98, ExpectedFailure{.regression_limit = 0.8});
 }
 
 TEST_P(UnevenDrivesTest, ConcurrentCollectionOfAFullClusterCompletes) {
