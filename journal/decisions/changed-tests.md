@@ -348,3 +348,23 @@ A model that wrote none of these changes read them up to 50310ffc. It built and 
 | `bench/performance.py` | Repaired | Deferred collection starts after about 40 s, so a short run paid for none. After an objection, `full-host` warms up for 60 s. The other scenarios still do for 5 s |
 
 The emulated drive's parameters are unchanged. The reader saw no change that weakens a sync or TLS.
+
+## Review of the changes after 094c9aa8
+
+A model that wrote none of these changes read them up to 993fe71c. It built and ran nothing. Its full tables are in `bugs/reproducers.tar.xz`, as `second_reader/REVIEW.md`.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| Eight rate tests that pass only with some seeds | Weakened, restored | The lead had them declared as expected failures in advance, so that no merge could fail them. That was wrong, since they passed. They are strict again, and each miss has an added test with another seed |
+| Two growth tests, Nova's rollback, `MissedDropTest` | Weakened, repaired | The 5 s limit, the 1 MiB of data and the wait for the root are back. The first reading of a grown size may be 512 bytes short, which the fix causes |
+| `error_checker.cc` | **Weaker**, accepted | After two or more storage nodes were wiped, it accepts the refusal of a rolled-back root as well as that of a missing one. It does not check that root's group |
+| `test_manager_that_missed_a_revocation_*` | **Weaker**, accepted | The expected failure wanted the first call refused. The test allows the promised 10 s, and also checks `metadata restore` |
+| `ImageFromARolledBackEtcd*` | As strict | It expects the refusal instead of a timeout |
+| About 15 new expected failures | **Cannot get worse** | Their values are Booleans. They do notice a fix |
+| All others | As strict or stricter | |
+
+Four changes before 094c9aa8 had no entry. `VerificationNamesEach*` had skipped the rosters, and covers them now. `SkippedDriveTest` checks the redundancy of a destage
+that skips a full drive. `test_csi.py` still lacks a block volume that is read-only and writable at once, which the driver refuses. An assertion of `test_destroyed_storage.py` was
+reversed, and has had no further review.
+
+The reader broke seven of twelve arguments that no fix is possible. Each bug's file now names the fix that is left to try.

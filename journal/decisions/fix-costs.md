@@ -1,4 +1,25 @@
-# What the fixes after commit 200f777 cost
+# What the fixes cost
+
+## After commit 4020294
+
+`bench/performance.py single-write --duration 5` and `full-host --duration 10`, over vhost-user on the emulated drive, alternately on an otherwise idle 32-core AMD EPYC
+virtual machine. 4 KiB writes in µs, as p50 / p99. The last column is how long the virtual CPUs waited for the hypervisor.
+
+| Commit | `single-write` | `full-host` | Served of 60,246 | Worst window | Wait |
+|---|---|---|---|---|---|
+| 4020294 | 54 / 114 | 6.0 s / 10.9 s | 30,742 | 0 | 380 s |
+| 5a5156be | 56 / 112 | 5.6 s / 10.9 s | 37,712 | 0.06 | 400 s |
+| 4020294 | 59 / 111 | 218 / 1,319 | 60,242 | 0.95 | 3 s |
+| 5a5156be | 52 / 102 | 164 / 1,163 | 60,246 | 0.95 | 1 s |
+| 4020294 | 54 / 111 | 179 / 1,106 | 60,244 | 0.96 | 1 s |
+| 5a5156be | 56 / 111 | 211 / 1,139 | 60,245 | 0.95 | 10 s |
+
+No cost is visible up to 5a5156be. Both versions collapse when the hypervisor withholds CPU time, since a full host has no margin.
+
+Each bug's file has its other costs. The largest are that an incremental backup reads all the data that it reuses, that a volume without a witness commits its root ten times a
+second, and that a saturated backend delivers about 3% less in simulation.
+
+The other sections are about the fixes after commit 200f777.
 
 ## Write latency
 
