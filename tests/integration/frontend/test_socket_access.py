@@ -19,7 +19,7 @@ def read_as_other_user(path: Path, group_id: int) -> bytes:
     return subprocess.run(
         ["/usr/bin/python3", "-m", "nbd", "-u", f"nbd+unix:///?socket={path.name}",
          "-c", "print(h.pread(4, 0).decode(), end='')"],
-        cwd=path.parent, user=OTHER_USER_ID, group=group_id, extra_groups=[], env={},
+        cwd=path.parent, user=OTHER_USER_ID, group=group_id, extra_groups=[],
         capture_output=True, timeout=60, check=False).stdout
 
 
