@@ -68,13 +68,14 @@ class FragmentWriterTest : public testing::Test {
       copy.set_host(host);
       copy.set_incarnation(kIncarnation);
     }
-    writer_.emplace(client_, fragment,
-                    FragmentWriterOptions{
-                        .get_stall_timeout = [] { return 1s; },
-                        .describe_demand = [](proto::RenewLeaseRequest&) {},
-                        .on_window = [](bool, std::uint64_t) {},
-                        .on_commit = [this] { commit_.set_value(); },
-                        .on_change = [this] { was_suspect_ |= writer_->has_suspect_copy(); }});
+    writer_.emplace(
+        client_, fragment,
+        FragmentWriterOptions{
+            .get_stall_timeout = [] { return 1s; },
+            .describe_demand = [](proto::RenewLeaseRequest&) {},
+            .on_window = [](bool, std::uint64_t) {},
+            .on_commit = [this] { commit_.set_value(); },
+            .on_change = [this] { was_suspect_ |= writer_ && writer_->has_suspect_copy(); }});
     simulator_.run_for(100ms);
   }
 
