@@ -360,6 +360,7 @@ A model that wrote none of these changes read them up to 993fe71c. It built and 
 | `error_checker.cc` | **Weaker**, accepted | After two or more storage nodes were wiped, it accepts the refusal of a rolled-back root as well as that of a missing one. It does not check that root's group |
 | `test_manager_that_missed_a_revocation_*` | **Weaker**, accepted | The expected failure wanted the first call refused. The test allows the promised 10 s, and also checks `metadata restore` |
 | `ImageFromARolledBackEtcd*` | As strict | It expects the refusal instead of a timeout |
+| `FragmentWriterTest`'s callback, two expected failures of `JointMetadataRollbackTest` | Not read | They followed the review. The callback skips a writer that is not constructed yet |
 | About 15 new expected failures | **Cannot get worse** | Their values are Booleans. They do notice a fix |
 | All others | As strict or stricter | |
 

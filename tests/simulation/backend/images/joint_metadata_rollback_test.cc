@@ -74,6 +74,36 @@ TEST_F(JointMetadataRollbackTest, RolledBackReplicasLiftNothing) {
   EXPECT_EQ(restore_backup(), 1);
 }
 
+TEST_F(JointMetadataRollbackTest, DevicesShowItAlthoughEtcdIsEmpty) {
+  start_cluster();
+  create_volume("other");
+  copy_metadata();
+  create_volume("lost");
+  etcd_contents = make_empty_etcd();
+  roll_back_metadata();
+  ASSERT_TRUE(is_restore_needed());
+  expect_at_least("refused_volume_count", restore_backup(), 2,
+                  ExpectedFailure{.regression_limit = 0});
+}
+
+TEST_F(JointMetadataRollbackTest, NewerButOutdatedStateDirectoriesLiftNothing) {
+  start_cluster();
+  copy_metadata();
+  create_volume("other");
+  simulator.run_for(3s);
+  std::map<std::string, std::vector<std::string>> newer_journals;
+  for (SimulatedNode* node : cluster->list_nodes()) {
+    newer_journals[node->name] = node->journals;
+  }
+  create_volume("lost");
+  roll_back_metadata();
+  ASSERT_EQ(restore_backup(), 1);
+  absent_journals = newer_journals;
+  restart_cluster([this] { exchange_journals(); });
+  expect_at_least("refused_volume_count", restore_backup(), 1,
+                  ExpectedFailure{.regression_limit = 0});
+}
+
 TEST_F(JointMetadataRollbackTest, DestagedWriteOfALaterAttachmentRefusesTheVolume) {
   start_cluster();
   apply_command(&Manager::destage_volume, "source");
