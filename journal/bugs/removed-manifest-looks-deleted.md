@@ -20,3 +20,12 @@ Confirming the backups of earlier releases afterwards: their programs delete no 
 
 **Cost.** One more object for each backup, and one more listing for each listing of the manifests. A new backup that the program of
 4020294 deletes is listed as damaged until it is deleted again.
+
+## Backups of release 4020294
+
+The rejection above was inconsistent: the same cost was already accepted for new backups. Each `backup create` now confirms every complete backup of its
+repository that has no `incomplete/` object, by the creation's own protocol. `CreationConfirmsTheBackupsOfAnEarlierRelease` failed before. It costs three more listings.
+
+The expected failure remains for a manifest that is removed before that. Unreferenced data is no evidence. In run A, 4020294 completes a backup, and the manifest
+is removed by accident. In run B, `backup delete` ends while the creation is paused before its first pack; the creation then writes all packs and indexes, and
+fails its check or is killed before the manifest. The repository has the same objects, and `backup delete` contacts no node. Only A has lost a backup.

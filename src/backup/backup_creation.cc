@@ -473,6 +473,30 @@ Status confirm_backup(const Repository& repository, const BackupEntry& entry) {
   return *has_manifest ? Status() : repository.store.delete_object(key);
 }
 
+// Release 4020294 confirmed no backup.
+Status confirm_earlier_backups(const Repository& repository) {
+  const auto entries = repository.list_complete_entries();
+  RETURN_IF_ERROR(entries);
+  const auto confirmed_entries = repository.list_entries(kConfirmedDirectory);
+  RETURN_IF_ERROR(confirmed_entries);
+  const std::set<BackupEntry> confirmed(confirmed_entries->begin(), confirmed_entries->end());
+  TaskPool pool;
+  for (const BackupEntry& entry : *entries) {
+    if (!confirmed.contains(entry)) {
+      RETURN_IF_ERROR(pool.submit_task([&]() -> Status {
+        // A creation may withdraw its manifest until it removes this object.
+        Result<bool> exists = repository.has_object(entry.make_key(kIncompleteDirectory));
+        if (!exists.is_ok() || *exists) {
+          return exists.get_status();
+        }
+        exists = repository.has_object(entry.make_key(kCompleteDirectory));
+        return exists.is_ok() && *exists ? confirm_backup(repository, entry) : exists.get_status();
+      }));
+    }
+  }
+  return pool.wait_for_tasks();
+}
+
 // Whoever left the incomplete entry may have a request for the manifest in flight.
 Status finish_creation(const Repository& repository, const CreationReport& report) {
   const BackupEntry entry = repository.make_entry(report.manifest);
@@ -503,6 +527,7 @@ Result<CreationReport> create_backup(const Repository& repository, SnapshotSourc
   }
   RETURN_IF_ERROR(report);
   RETURN_IF_ERROR(finish_creation(repository, *report));
+  RETURN_IF_ERROR(confirm_earlier_backups(repository));
   // The writer of a manifest that was present may still withdraw it.
   report->collection_error =
       report->was_present

@@ -141,6 +141,18 @@ TEST_F(RepositoryTest, RemovedManifestIsDamageUntilItReturns) {
   EXPECT_THAT(check_complete_backups(), testing::ElementsAre("vm@0"));
 }
 
+TEST_F(RepositoryTest, CreationConfirmsTheBackupsOfAnEarlierRelease) {
+  reset_repository();
+  const BackupEntry entry = *repository_.find_backup("vm@0");
+  store_.objects.erase(entry.make_key(kConfirmedDirectory));
+  ASSERT_TRUE(create_numbered_backup(1).is_ok());
+  const auto manifest = store_.objects.extract(entry.make_key(kCompleteDirectory));
+  EXPECT_EQ(verify_backups(repository_, "", ignore_progress)->problems.size(), 1);
+  EXPECT_FALSE(delete_backup(repository_, "vm@1").is_ok());
+  store_.objects[manifest.key()] = manifest.mapped();
+  EXPECT_THAT(check_complete_backups(), testing::ElementsAre("vm@0"));
+}
+
 TEST_F(RepositoryTest, RemovedManifestOfAnEarlierReleaseIsDamage) {
   reset_repository();
   ASSERT_TRUE(create_numbered_backup(1).is_ok());

@@ -66,6 +66,8 @@ class DirectoryStore final : public ObjectStore {
         directory.native());
   }
 
+  std::string get_directory_path() const override { return root_.lexically_normal(); }
+
  private:
   template <typename Function>
   std::invoke_result_t<Function> run_in_root(Function operation) {

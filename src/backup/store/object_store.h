@@ -36,6 +36,8 @@ class ObjectStore {
   virtual std::uint64_t count_unanswered_writes() const { return 0; }
   // Fails if the location looks like the mount point of an absent share, or a path in one.
   virtual Status check_presence() const { return {}; }
+  // The normalized path of a directory, and empty for any other store.
+  virtual std::string get_directory_path() const { return ""; }
 };
 
 // `url` is file:///PATH or s3://BUCKET[/PREFIX]. Calls after `deadline` fail with kTimeout.
