@@ -25,8 +25,17 @@ The repository's parent directory must exist.
 
 The fix missed the usual case: the mount point stays as an empty directory, as the repository's path or its parent. A first backup
 now refuses an empty directory on which nothing is mounted, unless it has `--create`. The same test covers both paths, and failed
-before. A mount point that has other files stays open, with the expected failure `absent_share_with_files_gets_a_repository`; only
-`--no-create` detects it. A claim that no fix exists was wrong, as a second reader (a model) showed: fstab, or a record of the URLs
-used before, can tell it from a local directory, and requiring `--create` for every new repository would end it. None was tried.
-The script's share is a plain directory, so its first
-backup now needs `--create`.
+before. The script's share is a plain directory, so its first backup now needs `--create`.
+
+## A mount point with other files
+
+A claim that no fix exists was wrong, as a second reader (a model) showed. The cluster now records each directory into which it was backed up, and a
+missing `config` there needs `--create`. `test_backup_to_an_absent_share_whose_mount_point_has_a_file_fails` was an expected failure before.
+
+**Rejected.** A record on the client, because a scheduled container keeps none. fstab, which omits mount units. `--create` for every new repository, which
+would break each script of the released manual.
+
+**What remains** is the first backup to a path, which is stored where the operator asked. A path of release 4020294 is recorded at its next backup.
+
+**Cost.** Two calls to a manager for each backup into a directory, and one etcd key for each path. Two machines with a local repository under the same
+path need `--create` on the second. A caller without the right to back up no longer leaves an empty repository.

@@ -233,6 +233,10 @@ class ActiveManager final : public Manager {
                                                             Duration timeout) override {
     return run_operation(services_, try_close_transfer, std::move(request), timeout);
   }
+  Future<Result<api::RegisterRepositoryResponse>> register_repository(
+      api::RegisterRepositoryRequest request, Duration timeout) override {
+    return run_operation(services_, try_register_repository, std::move(request), timeout);
+  }
   Future<Result<api::SnapshotSchedule>> set_snapshot_schedule(
       api::SetSnapshotScheduleRequest request, Duration timeout) override {
     return run_operation(services_, try_set_snapshot_schedule, std::move(request), timeout);

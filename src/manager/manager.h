@@ -113,6 +113,8 @@ class Manager {
       admin::v1::OpenTransferRequest request, Duration timeout) = 0;
   virtual Future<Result<admin::v1::CloseTransferResponse>> close_transfer(
       admin::v1::CloseTransferRequest request, Duration timeout) = 0;
+  virtual Future<Result<admin::v1::RegisterRepositoryResponse>> register_repository(
+      admin::v1::RegisterRepositoryRequest request, Duration timeout) = 0;
   virtual Future<Result<admin::v1::SnapshotSchedule>> set_snapshot_schedule(
       admin::v1::SetSnapshotScheduleRequest request, Duration timeout) = 0;
   virtual Future<Result<admin::v1::DeleteSnapshotScheduleResponse>> delete_snapshot_schedule(

@@ -60,10 +60,47 @@ Json convert_to_json(const proto::BackupManifest& manifest) {
           {"data_bytes", manifest.data_bytes()}};
 }
 
+// Returns whether the store's directory was registered before.
+Result<bool> register_repository(TransferSession& session, const backup::ObjectStore& store,
+                                 bool is_dry_run) {
+  admin::v1::RegisterRepositoryRequest request;
+  request.set_path(store.get_directory_path());
+  if (request.path().empty()) {
+    return false;
+  }
+  request.set_is_dry_run(is_dry_run);
+  const auto response = session.call_manager<admin::v1::RegisterRepositoryResponse>(request);
+  RETURN_IF_ERROR(response);
+  return response->was_registered();
+}
+
+// Fails if the store has no repository, and its share may be absent.
+Status check_share_presence(const Invocation& invocation, backup::ObjectStore& store) {
+  if (store.get_directory_path().empty()) {
+    return {};
+  }
+  RETURN_IF_ERROR(store.check_presence());
+  const auto session = open_transfer_session(invocation);
+  RETURN_IF_ERROR(session);
+  // The query precedes the read, since a concurrent command creates the repository and then
+  // registers it.
+  const Result<bool> was_registered = register_repository(**session, store, /*is_dry_run=*/true);
+  RETURN_IF_ERROR(was_registered);
+  if (*was_registered &&
+      store.read_object("config").get_status().get_code() == ErrorCode::kNotFound) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} had a repository at an earlier backup, and its object config is missing "
+                      "now; mount its share, or pass --create to begin a new repository there",
+                      store.get_directory_path());
+  }
+  return {};
+}
+
 Status run_creation(const Invocation& invocation, const Repository& repository,
                     BackupArguments& arguments) {
   const auto session = open_transfer_session(invocation);
   RETURN_IF_ERROR(session);
+  RETURN_IF_ERROR(register_repository(**session, repository.store, /*is_dry_run=*/false));
   const auto snapshot = open_cluster_snapshot(**session, arguments.name, arguments.target.host);
   RETURN_IF_ERROR(snapshot);
   const auto report = create_backup(repository, **snapshot, arguments.is_full,
@@ -175,7 +212,7 @@ Status run_with_repository(BackupAction action, const std::shared_ptr<BackupArgu
   RETURN_IF_ERROR(store);
   const bool may_create = arguments->is_creation && !arguments->needs_existing_repository;
   if (may_create && !arguments->accepts_empty_directory) {
-    RETURN_IF_ERROR((*store)->check_presence());
+    RETURN_IF_ERROR(check_share_presence(invocation, **store));
   }
   const auto repository =
       Repository::open_repository(**store, *password, may_create, arguments->is_creation);
@@ -229,7 +266,7 @@ void add_backup_commands(Command root) {
   create.arguments.is_creation = true;
   create.command.add_flag("--no-create", "Fail if no repository exists, as on an unmounted share",
                           create.arguments.needs_existing_repository);
-  create.command.add_flag("--create", "Begin a repository also in an empty directory",
+  create.command.add_flag("--create", "Begin a repository also where a share may be absent",
                           create.arguments.accepts_empty_directory);
   create.command.add_flag("--full", "Store all data again, and share none with earlier backups",
                           create.arguments.is_full);

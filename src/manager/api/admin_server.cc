@@ -301,6 +301,7 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
   TWINBLK_ADMIN_METHOD(DiffSnapshot, DiffSnapshotResponse, diff_snapshot)
   TWINBLK_ADMIN_METHOD(OpenTransfer, OpenTransferResponse, open_transfer)
   TWINBLK_ADMIN_METHOD(CloseTransfer, CloseTransferResponse, close_transfer)
+  TWINBLK_ADMIN_METHOD(RegisterRepository, RegisterRepositoryResponse, register_repository)
   TWINBLK_ADMIN_METHOD(SetSnapshotSchedule, SnapshotSchedule, set_snapshot_schedule)
   TWINBLK_ADMIN_METHOD(DeleteSnapshotSchedule, DeleteSnapshotScheduleResponse,
                        delete_snapshot_schedule)

@@ -60,6 +60,8 @@ class MockManager : public Manager {
               (api::OpenTransferRequest, Duration));
   MOCK_METHOD(Future<Result<api::CloseTransferResponse>>, close_transfer,
               (api::CloseTransferRequest, Duration));
+  MOCK_METHOD(Future<Result<api::RegisterRepositoryResponse>>, register_repository,
+              (api::RegisterRepositoryRequest, Duration));
   MOCK_METHOD(Future<Result<api::SnapshotSchedule>>, set_snapshot_schedule,
               (api::SetSnapshotScheduleRequest, Duration));
   MOCK_METHOD(Future<Result<api::DeleteSnapshotScheduleResponse>>, delete_snapshot_schedule,

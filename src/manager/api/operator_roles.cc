@@ -9,8 +9,9 @@ namespace twinblk {
 namespace {
 
 // A method's name ends in the kind of object that it acts on.
-constexpr std::array kVolumeOperatorObjects{"Volume", "Migration", "Snapshot", "Snapshots",
-                                            "Image",  "Schedule",  "Transfer", "BindCommand"};
+constexpr std::array kVolumeOperatorObjects{"Volume",    "Migration",  "Snapshot",
+                                            "Snapshots", "Image",      "Schedule",
+                                            "Transfer",  "Repository", "BindCommand"};
 
 }  // namespace
 

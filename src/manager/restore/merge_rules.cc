@@ -28,6 +28,7 @@ constexpr std::pair<std::string_view, MergeRule> kRules[] = {
     {"conversion/images/", MergeRule::kUnion},
     {"conversion/abandoned", MergeRule::kUnion},
     {"refusal/", MergeRule::kUnion},
+    {"backup_repositories/", MergeRule::kUnion},  // Never erased.
     // The restore writes these, and the controllers rebuild the group table from the drives.
     {"history/", MergeRule::kCurrent},
     {"keepers", MergeRule::kCurrent},

@@ -1,6 +1,9 @@
 #include "manager/transfers/transfer_commands.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
+#include <span>
 
 #include "manager/command_binding.h"
 #include "manager/snapshots/snapshot_exports.h"
@@ -18,6 +21,12 @@ using ExportRecord = proto::SnapshotExportRecord;
 
 constexpr Duration kPingTimeout = std::chrono::seconds(2);
 constexpr int kMaxRandomHostCount = 3;
+constexpr std::size_t kMaxRepositoryPathBytes = 4096;
+
+// A path need not be UTF-8, which the messages that carry keys require.
+std::string make_repository_key(std::string_view path) {
+  return fmt::format("backup_repositories/{:02x}", fmt::join(std::as_bytes(std::span(path)), ""));
+}
 
 std::vector<ExportRecord> list_transfer_exports(const ManagerContext& context,
                                                 std::uint64_t snapshot_id) {
@@ -201,6 +210,27 @@ Future<Result<api::CloseTransferResponse>> try_close_transfer(
   const Status status = co_await closure;
   CO_RETURN_IF_ERROR(status);
   co_return api::CloseTransferResponse();
+}
+
+Future<Result<api::RegisterRepositoryResponse>> try_register_repository(
+    Operation& operation, const api::RegisterRepositoryRequest& request) {
+  if (!request.path().starts_with('/') || request.path().size() > kMaxRepositoryPathBytes) {
+    co_return make_error(ErrorCode::kInvalidArgument, "path must be absolute, and at most {} bytes",
+                         kMaxRepositoryPathBytes);
+  }
+  ManagerContext& context = operation.context;
+  const Status status = co_await context.cache.synchronize();
+  CO_RETURN_IF_ERROR(status);
+  const std::string key = make_repository_key(request.path());
+  api::RegisterRepositoryResponse response;
+  response.set_was_registered(context.cache.get_entry_revision(key) != 0);
+  if (!response.was_registered() && !request.is_dry_run()) {
+    Transaction transaction;
+    transaction.mutations.push_back({key, "1"});
+    const Result<Revision> revision = co_await context.records.commit(std::move(transaction));
+    CO_RETURN_IF_ERROR(revision);
+  }
+  co_return std::move(response);
 }
 
 Future<Status> reset_transfer_cursor(ManagerContext& context, std::string volume_name) {

@@ -7,7 +7,6 @@ from pathlib import Path
 import pytest
 
 from isolated_cluster import IsolatedCluster
-from known_bugs import expect_known_bug
 from local_cluster import MIB, LocalCluster, Volume, run_program, wait_until
 from nbd_client import verify_bytes, write_bytes
 from test_backups import Repository
@@ -98,10 +97,12 @@ def test_backup_to_an_absent_share_whose_mount_point_has_a_file_fails(
     share.mkdir()
     (share / "other").touch()
     assert "no repository" in repository.get_error("create", name, "--no-create")
-    result = volume.cluster.run(
-        "backup", "create", name, *repository.options, expected_exit_code=None)
-    with expect_known_bug("absent_share_with_files_gets_a_repository"):
-        assert result.returncode == 1
+    for url in [f"file://{share}/site1", f"file://{share}//./site1/"]:
+        assert "mount its share" in Repository(
+            volume.cluster, scratch_directory, url).get_error("create", name)
+    assert [path.name for path in share.iterdir()] == ["other"]
+    assert not repository.run_json("create", name, "--create")["was_present"]
+    assert repository.run_json("create", name)["was_present"]
 
 
 def test_backup_leaves_a_host_that_has_lost_the_storage_nodes(
