@@ -81,13 +81,18 @@ void admit_members(Members& members) {
 
 // An eviction that leaves a stopped member in sync would not let commits continue, and would make
 // the group depend on that member's return. A destroyed member is evicted regardless, because a
-// restarted one would otherwise wait for it to catch up.
+// restarted one would otherwise wait for it to catch up. A replaced one may return, so it stays
+// while the last running member needs no catch-up.
 void evict_members(Members& members) {
   const int running_count = count_running_racks(members);
+  const bool has_caught_up_member = std::ranges::any_of(members, [](const Member& member) {
+    return member.is_in_sync() && member.is_running() && member.observation.is_caught_up;
+  });
   for (Member& member : members) {
     const bool is_failed = member.observation.is_suspended ||
                            (member.observation.is_abandoned && !member.is_running());
-    const bool is_destroyed = member.observation.is_abandoned || member.observation.is_replaced;
+    const bool is_destroyed = member.observation.is_abandoned ||
+                              (member.observation.is_replaced && !has_caught_up_member);
     const auto required_count = is_destroyed ? 1 : kMinInSyncRootReplicaCount;
     if (is_failed && (member.state == proto::GroupMember::JOINING ||
                       (member.is_in_sync() && running_count >= required_count))) {

@@ -1,0 +1,19 @@
+# A root group was left with only a disk that then vanished
+
+**Found by** the simulator, as seed 4200222 of the [fixes for roots](seeds-after-the-fixes-of-roots.md).
+
+**Symptom.** Two nodes got other disks, a third was down, and then all original disks returned. Their volumes waited until `node abandon`.
+
+**Cause.** A member whose node has another disk was evicted even if one in-sync member remained. That was the first new disk, which vanished at the correction.
+The eviction gained nothing: one member cannot commit, and a joining one needs only an authoritative source.
+
+**Fix.** Such a member is evicted early only if the last running member has restarted, and waits for it to catch up.
+
+**Test.** `LastRootMemberTest.ExchangedDisksThatReturnNeedNoOperator` failed before. The seed has had another schedule since. No cost is known.
+
+## A wait that is needed
+
+Seed 5000194 of cd8e8948 fails, and was the only one of 3,000. One member was evicted for a hung device, a second restarted, and the third could not load its corrupt drive.
+The restarted member cannot rule out its own rollback, and only the corrupt drive could show it. So the group waits, the health is `critical`, and `status` names
+`node abandon`; replacing the drive ends the wait too. The simulated operator does neither, and was left unchanged.
+`RestartedMemberWaitsUntilTheLostOneIsReplaced` asserts the report and the recovery.

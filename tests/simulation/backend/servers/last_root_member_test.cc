@@ -1,0 +1,46 @@
+// Root groups that are left with one running in-sync member.
+
+#include "server_fixture.h"
+
+namespace twinblk::stripe::testing {
+namespace {
+
+using LastRootMemberTest = ServerFixture;
+
+// The last member is a new disk, which vanishes when the operator corrects both exchanges.
+TEST_F(LastRootMemberTest, ExchangedDisksThatReturnNeedNoOperator) {
+  start_three_servers();
+  write_blocks({0, 1}, 7);
+  holder_ = nullptr;
+  Drives original_drives = empty_drives({0});
+  ASSERT_TRUE(wait_until_healthy());
+  cluster_->stop_server(get_server(1));
+  get_simulator().run_for(3s);
+  original_drives.merge(empty_drives({2}));
+  get_simulator().run_for(3s);
+
+  exchange_drives(original_drives);
+  cluster_->start_server(get_server(1));
+  EXPECT_THAT(read_on_new_host({0, 1}), ElementsAre(7));
+}
+
+// Only the lost member could show that the restarted one is not rolled back.
+TEST_F(LastRootMemberTest, RestartedMemberWaitsUntilTheLostOneIsReplaced) {
+  start_three_servers();
+  cluster_->stop_server(get_server(0));
+  write_blocks({0, 1}, 7);
+  holder_ = nullptr;
+  cluster_->stop_server(get_server(1));
+  restart_running_servers();
+  cluster_->start_server(get_server(0));
+
+  EXPECT_EQ(read_on_new_host({0, 1}), Stamps());
+  EXPECT_EQ(get_health(), RedundancyLevel::kCritical);
+  EXPECT_THAT(cluster_->check_redundancy().problems,
+              ::testing::Contains(::testing::HasSubstr("node abandon storage1")));
+  empty_drives({1});
+  expect_recovery({7});
+}
+
+}  // namespace
+}  // namespace twinblk::stripe::testing
