@@ -50,17 +50,19 @@ Future<> FaultInjector::fill_cluster() {
   for (const SimulatedNode* node : cluster_.list_nodes(NodeType::kStorage)) {
     volume.get_options().size_bytes += node->devices.size() * node->devices[0]->get_size_bytes();
   }
-  std::weak_ptr<bool> connection;
+  // A client on a paused host may start after this function has returned.
+  const auto connection = std::make_shared<std::weak_ptr<bool>>();
   while (is_injecting_) {
-    if (connection.expired()) {
+    if (connection->expired()) {
       std::ignore = co_await volume.create_volume(10s);
       std::ignore = co_await volume.change_attachment(choose_node(NodeType::kHost).name, 10s);
       for (const auto& [path, host] : volume.get_export_hosts()) {
-        cluster_.get_sockets().start_client(path, [&](EventLoop& loop, BlockVolume& exported) {
-          const auto token = std::make_shared<bool>();
-          connection = token;
-          return write_until_full(random_, loop, exported, token);
-        });
+        cluster_.get_sockets().start_client(
+            path, [this, connection](EventLoop& loop, BlockVolume& exported) {
+              const auto token = std::make_shared<bool>();
+              *connection = token;
+              return write_until_full(random_, loop, exported, token);
+            });
       }
     }
     co_await loop_.sleep_for(1s);
