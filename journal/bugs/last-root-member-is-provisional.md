@@ -13,7 +13,7 @@ The eviction gained nothing: one member cannot commit, and a joining one needs o
 
 ## A wait that is needed
 
-Seed 5000194 of cd8e8948 fails, and was the only one of 3,000. One member was evicted for a hung device, a second restarted, and the third could not load its corrupt drive.
+Seed 5000194 of cd8e8948 fails. One member was evicted for a hung device, a second restarted, and the third could not load its corrupt drive.
 The restarted member cannot rule out its own rollback, and only the corrupt drive could show it. So the group waits, the health is `critical`, and `status` names
 `node abandon`; replacing the drive ends the wait too. The simulated operator does neither, and was left unchanged.
 `RestartedMemberWaitsUntilTheLostOneIsReplaced` asserts the report and the recovery.
