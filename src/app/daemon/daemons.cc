@@ -405,7 +405,8 @@ Future<Status> serve_storage_shard(const StorageConfig& config, const ShardedNod
 }
 
 Future<MetricsServer::Snapshot> collect_manager_metrics(Manager& manager) {
-  Future<Result<admin::v1::ClusterStatus>> query = manager.get_status({}, kManagerScrapeTimeout);
+  Future<Result<admin::v1::ClusterStatus>> query =
+      get_status_with_log_state(manager, {}, kManagerScrapeTimeout, flush_log);
   Result<admin::v1::ClusterStatus> status = co_await query;
   if (!status.is_ok()) {
     co_return nullptr;

@@ -5,6 +5,7 @@
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
+#include <unistd.h>
 
 #include <fstream>
 #include <sstream>
@@ -81,9 +82,19 @@ Result<std::string> create_loop_device(const std::filesystem::path& backing_path
   }
 }
 
-Status resize_loop_device(const std::string& device_path) {
+Status resize_loop_device(const std::string& device_path,
+                          const std::filesystem::path& backing_path) {
   const Result<FileDescriptor> device = open_file(device_path, O_RDONLY);
   RETURN_IF_ERROR(device);
+  if (::lseek(device->get(), 0, SEEK_END) ==
+      static_cast<off_t>(std::filesystem::file_size(backing_path))) {
+    return {};
+  }
+  // FUSE discards the size in a reply to stat() if a write completed meanwhile, but never that in a
+  // reply to a change of attributes. This change is empty.
+  if (::chown(backing_path.c_str(), static_cast<uid_t>(-1), static_cast<gid_t>(-1)) != 0) {
+    return make_file_error("resize", backing_path.string());
+  }
   return ::ioctl(device->get(), LOOP_SET_CAPACITY) == 0 ? Status()
                                                         : make_file_error("resize", device_path);
 }

@@ -13,8 +13,9 @@ std::optional<std::string> find_loop_device(const std::filesystem::path& backing
 
 Result<std::string> create_loop_device(const std::filesystem::path& backing_path);
 
-// Adopts the size that the kernel last saw for the backing file.
-Status resize_loop_device(const std::string& device_path);
+// Adopts the current size of the backing file.
+Status resize_loop_device(const std::string& device_path,
+                          const std::filesystem::path& backing_path);
 
 // Succeeds if there is no device. Fails without a change if it is mounted or open, or if its node
 // is mounted.

@@ -56,7 +56,7 @@ Result<std::string> VolumeMapping::map_export(
   if (!device_path) {
     return create_loop_device(get_file_path());
   }
-  RETURN_IF_ERROR(resize_loop_device(*device_path));
+  RETURN_IF_ERROR(resize_loop_device(*device_path, get_file_path()));
   return *device_path;
 }
 

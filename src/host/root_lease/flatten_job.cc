@@ -51,7 +51,7 @@ bool FlattenJob::has_work() const {
 
 void FlattenJob::fill_report(proto::VolumeReport& report) const {
   report.set_flatten_remaining_bytes(remaining_block_count_ * kBlockSize);
-  if (has_work()) {
+  if (has_work() && (root_.host_share_bytes == 0 || !status_.is_ok())) {
     report.set_flatten_problem(root_.host_share_bytes == 0 ? "the storage nodes are full"
                                                            : std::string(status_.get_message()));
   }
@@ -255,6 +255,7 @@ Future<Status> FlattenJob::write_extents(Pass& pass, std::uint64_t end_block) {
     const Result<RootState> root = co_await commit;
     CO_RETURN_IF_ERROR(root);
     COUNT_PROBE("host.base_extents_committed");
+    status_ = pass.read_error;
     scope_.metadata.raise_root_anchor(root->version);
   }
   pass.copied_end = std::min(end_block, pass.first_unreadable_block);

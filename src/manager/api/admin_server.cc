@@ -20,6 +20,10 @@
 namespace twinblk {
 namespace {
 
+constexpr std::string_view kAuditFailure =
+    "cannot be audited, because writes to the manager's standard error block or fail; free space "
+    "for its log, or restart the log's reader";
+
 namespace api = admin::v1;
 using Context = grpc::CallbackServerContext;
 using UnaryReactor = grpc::ServerUnaryReactor;
@@ -185,11 +189,8 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
   // A call that cannot be audited adds no line, which bounds the backlog. The client repeats it on
   // another manager.
   Status check_log() const {
-    return flush_log_()
-               ? Status()
-               : Status(ErrorCode::kUnavailable,
-                        "the call cannot be audited, because writes to the manager's standard "
-                        "error block or fail; free space for its log, or restart the log's reader");
+    return flush_log_() ? Status()
+                        : make_error(ErrorCode::kUnavailable, "the call {}", kAuditFailure);
   }
 
   Status write_start_line(const AuditRecord& audit) const {
@@ -320,8 +321,16 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
   TWINBLK_ADMIN_METHOD(UpdateRevocation, Revocations, update_revocation)
   TWINBLK_ADMIN_METHOD(ListRevocations, Revocations, list_revocations)
   TWINBLK_ADMIN_METHOD(BackupMetadata, BackupMetadataResponse, back_up_metadata)
-  TWINBLK_ADMIN_METHOD(GetStatus, ClusterStatus, get_status)
 #undef TWINBLK_ADMIN_METHOD
+
+  UnaryReactor* GetStatus(Context* context, const api::GetStatusRequest* request,
+                          api::ClusterStatus* response) override {
+    const auto method = [this](Manager& manager, const api::GetStatusRequest& query,
+                               Duration timeout) {
+      return get_status_with_log_state(manager, query, timeout, flush_log_);
+    };
+    return dispatch_call(method, context, request, response);
+  }
 
   UnaryReactor* RestoreMetadata(Context* context, const api::RestoreMetadataRequest* request,
                                 api::RestoreMetadataResponse* response) override {
@@ -347,6 +356,19 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
 };
 
 }  // namespace
+
+Future<Result<api::ClusterStatus>> get_status_with_log_state(Manager& manager,
+                                                             api::GetStatusRequest request,
+                                                             Duration timeout, LogFlush flush_log) {
+  Result<api::ClusterStatus> status = co_await manager.get_status(std::move(request), timeout);
+  if (status.is_ok() && !flush_log()) {
+    if (status->problems().empty()) {
+      status->set_health("degraded");
+    }
+    status->add_problems(fmt::format("this manager runs no command: each {}", kAuditFailure));
+  }
+  co_return std::move(status);
+}
 
 Result<std::unique_ptr<AdminServer>> start_admin_server(UringEventLoop& loop, Manager& manager,
                                                         const std::string& listen_address,

@@ -21,6 +21,10 @@ class AdminServer {
 // Returns false if lines of the process's log stay unwritten. Any thread may call it.
 using LogFlush = std::function<bool()>;
 
+// The manager's status, with a problem while it runs no command because of its log.
+Future<Result<admin::v1::ClusterStatus>> get_status_with_log_state(
+    Manager& manager, admin::v1::GetStatusRequest request, Duration timeout, LogFlush flush_log);
+
 // `listen_address` is HOST:PORT. The certificate must have the manager's name as a DNS alternative
 // name. `loop` and `manager` outlive the result.
 Result<std::unique_ptr<AdminServer>> start_admin_server(

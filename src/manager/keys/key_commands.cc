@@ -168,9 +168,10 @@ Future<Result<api::ListMasterKeysResponse>> try_list_master_keys(
     Operation& operation, const api::ListMasterKeysRequest& /*request*/) {
   ManagerContext& context = operation.context;
   CO_RETURN_IF_ERROR(require_key_source(context));
-  const Status load_status = co_await context.master_keys->reload_keys();
   const Status status = co_await context.cache.synchronize();
   CO_RETURN_IF_ERROR(status);
+  operation.pending_step = kKeySourceStep;
+  const Status load_status = co_await context.master_keys->reload_keys();
   const KeyStates other_states = co_await collect_other_key_states(context, /*should_reload=*/true);
   const MasterKeySet& set = context.master_keys->get_keys();
   auto volume_counts = count_volumes_by_master_key(context.cache);

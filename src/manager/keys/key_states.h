@@ -11,6 +11,9 @@
 
 namespace twinblk {
 
+// The pending step of a command while the managers read their master keys.
+inline constexpr const char* kKeySourceStep = "the source of the master key has not answered";
+
 using KeyStates = std::map<std::string, proto::MasterKeyState>;  // By manager.
 
 // Requires a MasterKeySource.

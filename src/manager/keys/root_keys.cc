@@ -204,8 +204,10 @@ Future<Result<std::uint64_t>> select_master_key(Operation& operation) {
   if (context.master_keys == nullptr) {
     co_return std::uint64_t{0};
   }
+  std::string previous_step = std::exchange(operation.pending_step, kKeySourceStep);
   const Status status = co_await reload_active_key(context);
   if (status.is_ok()) {
+    operation.pending_step = std::move(previous_step);
     co_return context.master_keys->get_keys().active_id;
   }
   const KeyStates states = co_await collect_other_key_states(context, /*should_reload=*/true);

@@ -189,9 +189,12 @@ class CreationAttempt {
     CO_RETURN_IF_ERROR(status);
     // A restore that lost the attempt would leave its snapshots in the roots for good.
     if (context_.has_metadata_replicas) {
+      operation_.pending_step =
+          "too few of the storage nodes that replicate the metadata have answered";
       status = co_await context_.replicas.wait_until_durable(attempt_revision_);
     }
     if (status.is_ok()) {
+      operation_.pending_step = "the volumes' hosts have not committed the snapshots";
       status = co_await cut_logs();
     }
     if (status.is_ok()) {

@@ -57,6 +57,25 @@ def test_device_writes_and_discards_and_is_kept_while_open(mapping: Mapping) -> 
     verify_bytes(mapping.volume.get_report()["nbd_uri"], data[:MIB] + bytes(MIB))
 
 
+def test_growth_reaches_a_device_that_is_being_written(mapping: Mapping) -> None:
+    device = mapping.run_command("map", "--host", "host0")
+    cluster, name = mapping.volume.cluster, mapping.volume.name
+    cluster.run("volume", "update", name, "--iops", 10000)
+    with subprocess.Popen(
+        ["fio", "--name=writer", f"--filename={device}", "--rw=randwrite", "--size=1M", "--thread",
+         "--direct=1", "--ioengine=libaio", "--iodepth=16", "--time_based", "--runtime=600"],
+        stdout=subprocess.DEVNULL,
+    ) as writer, open(os.open(device, os.O_RDONLY | os.O_DIRECT), "rb") as reader:
+        try:
+            for size_bytes in range(17 * MIB, 77 * MIB, MIB):
+                cluster.run("volume", "update", name, "--size", size_bytes)
+                mapping.run_command("map")
+                assert os.preadv(reader.fileno(), [mmap.mmap(-1, 4096)], size_bytes - 4096) == 4096
+            assert writer.poll() is None
+        finally:
+            writer.kill()
+
+
 @pytest.mark.parametrize("event", ["detach", "server_crash"])
 def test_broken_mapping_fails_requests_and_is_replaced(mapping: Mapping, event: str) -> None:
     device = Path(mapping.run_command("map", "--host", "host0"))

@@ -1,11 +1,13 @@
 """Only audited commands depend on the reader of a daemon's standard error."""
 
 import fcntl
+import json
 import os
 import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -31,6 +33,19 @@ def restart_with_full_pipe(cluster: LocalCluster, name: str) -> Iterator[subproc
         os.close(write_end)
 
 
+def wait_for_audit_problem(cluster: LocalCluster) -> dict[str, Any]:
+    """Returns the status once the manager's log is its only problem."""
+    status: dict[str, Any] = {}
+
+    def is_only_problem() -> bool:
+        status.update(json.loads(
+            cluster.run("status", "--json", expected_exit_code=None).stdout or "{}"))
+        return ["cannot be audited" in problem for problem in status.get("problems", [])] == [True]
+
+    wait_until(is_only_problem, "the status names only the manager's log")
+    return status
+
+
 def test_host_serves_and_stops_while_its_log_pipe_is_full(cluster: LocalCluster) -> None:
     with restart_with_full_pipe(cluster, "host0") as host:
         cluster.wait_until_healthy()
@@ -49,7 +64,8 @@ def test_manager_with_a_full_log_pipe_runs_no_command(cluster: LocalCluster) -> 
             return "cannot be audited" in result.stderr
 
         wait_until(is_refused, "the manager names the cause")
-        assert cluster.run_json("status")["volume_count"] == 0
+        status = wait_for_audit_problem(cluster)
+        assert (status["health"], status["volume_count"]) == ("degraded", 0)
 
 
 def test_commands_wait_for_an_absent_log_reader(cluster: LocalCluster, tmp_path: Path) -> None:
@@ -60,7 +76,7 @@ def test_commands_wait_for_an_absent_log_reader(cluster: LocalCluster, tmp_path:
     with open(log_path, "r+b", buffering=0), open(log_path, "wb") as writer:
         manager = subprocess.Popen([BINARY, "manager", "--config", config_path], stderr=writer)
     try:
-        cluster.wait_until_healthy()
+        wait_for_audit_problem(cluster)
         cluster.run("volume", "delete", "absent", "--timeout", 2, expected_exit_code=1)
         text = bytearray()
         with open(os.open(log_path, os.O_RDONLY | os.O_NONBLOCK), "rb") as reader:
@@ -71,6 +87,7 @@ def test_commands_wait_for_an_absent_log_reader(cluster: LocalCluster, tmp_path:
             wait_until(lambda: has_text(b"listening on"), "the manager repeats its write")
             cluster.create_volume(MIB)
             assert has_text(b"method=CreateVolume")
+            cluster.wait_until_healthy()
     finally:
         manager.kill()
         manager.wait()
@@ -82,7 +99,7 @@ def test_manager_with_a_full_log_device_runs_no_command(cluster: LocalCluster) -
     with open("/dev/full", "wb") as log:
         manager = subprocess.Popen([BINARY, "manager", "--config", config_path], stderr=log)
     try:
-        cluster.wait_until_healthy()
+        wait_for_audit_problem(cluster)
         cluster.run("volume", "create", "unaudited", "--size", MIB, "--iops", 500, "--timeout", 2,
                     expected_exit_code=1)
         volume_count = cluster.run_json("status")["volume_count"]

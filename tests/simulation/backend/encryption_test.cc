@@ -116,6 +116,19 @@ TEST_F(EncryptionTest, RestartedHostWaitsOnlyIfTheManagersRestartedDuringTheOuta
   EXPECT_THAT(list_stored_key_ids("source"), testing::ElementsAre(testing::Ne(0)));
 }
 
+TEST_F(EncryptionTest, TimeoutNamesAHungKeySource) {
+  key_source->is_hung = true;
+  const admin::v1::ListMasterKeysRequest listing;
+  for (const Status& status :
+       {create_volume("other"), run_command(&Manager::list_master_keys, listing).get_status()}) {
+    EXPECT_THAT(std::string(status.get_message()),
+                testing::AllOf(HasSubstr("master key"), testing::Not(HasSubstr("etcd"))));
+  }
+  key_source->is_hung = false;
+  key_source->resumed.notify_all();
+  ASSERT_OK(create_volume("other"));
+}
+
 TEST_F(EncryptionTest, OnlineEncryptionSurvivesWritesAndAFailoverAndCoversSnapshots) {
   create_plaintext_volume();
   create_snapshot("plain@before");

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "base/synchronization.h"
 #include "manager/keys/master_key_source.h"
 
 namespace twinblk {
@@ -21,6 +22,9 @@ class SimulatedKeySource final : public MasterKeySource {
   }
 
   Future<Result<MasterKeySet>> load_keys() override {
+    while (is_hung) {
+      co_await resumed.wait();
+    }
     if (is_down) {
       co_return Status(ErrorCode::kUnavailable, "the key manager is down");
     }
@@ -35,6 +39,8 @@ class SimulatedKeySource final : public MasterKeySource {
 
   MasterKeySet key_set;
   bool is_down = false;
+  bool is_hung = false;
+  Condition resumed;
 
  private:
   std::mt19937 generator_;

@@ -63,6 +63,14 @@ TEST_F(FlattenTest, B6ConcurrentWritesAndDiscardsWinAndTheGuestKeepsItsLease) {
   check_volume("clone");
 }
 
+TEST_F(FlattenTest, CopyThatProgressesHasNoProblem) {
+  start_flattening();
+  ASSERT_TRUE(wait_for_probe("host.base_extents_committed"));
+  const admin::v1::Volume clone = apply_command(&Manager::show_volume, "clone");
+  ASSERT_TRUE(clone.is_flattening());
+  EXPECT_EQ(clone.problem(), "");
+}
+
 TEST_F(FlattenTest, B9SnapshotKeepsAnInheritedBlockThatTheCloneHasOverwritten) {
   create_snapshot("clone@before");
   write_blocks("clone", {0, 64}, 2);
