@@ -30,6 +30,8 @@ UPLOAD_SNAPSHOT_PREFIX = "upload-"
 # terminates such a connection.
 PENDING_HOST_KEY = "twinblk_pending_host"
 SCHEDULER_POLL_INTERVAL_SECONDS = 0.5
+# The rest is for the request's time in the queue, and for Cinder's work after the driver's.
+RPC_TIMEOUT_FRACTION = 0.9
 FULL_HOST_MESSAGE = "of max_paid_iops="
 OPTIONS = [
     cfg.StrOpt("twinblk_config", default="/etc/twinblk/cinder/client.toml",
@@ -351,6 +353,7 @@ class TwinblkDriver(driver.BaseVD):  # type: ignore[misc]
 
     def initialize_connection(self, volume: Any, connector: dict[str, Any],
                               initiator_data: Any = None) -> dict[str, Any]:
+        start_time = time.monotonic()
         reservations = list_reservations(volume)
         with self._lock_connections(volume) as client:
             # Cinder's older calls repeat this for a running guest, and store no connector.
@@ -360,6 +363,11 @@ class TwinblkDriver(driver.BaseVD):  # type: ignore[misc]
                 client, volume.name, connector[HOST_KEY], list_migration_sources(volume))
             if reservations and not reservations & list_reservations(volume):
                 raise exception.InvalidVolume(reason="the attachment was deleted during the call")
+            # Cinder would leave the volume `attaching`, and its API's caller completes nothing.
+            if time.monotonic() - start_time > RPC_TIMEOUT_FRACTION * cfg.CONF.rpc_response_timeout:
+                raise exception.VolumeBackendAPIException(
+                    data=f"the connection of {volume.name} was not ready within "
+                         f"rpc_response_timeout={cfg.CONF.rpc_response_timeout}")
             db.volume_admin_metadata_delete(get_admin_context(), volume.id, PENDING_HOST_KEY)
         return {"driver_volume_type": PROTOCOL,
                 "data": {"volume_id": volume.id, "nbd_uri": export.nbd_uri,

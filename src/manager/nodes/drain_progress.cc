@@ -11,7 +11,9 @@
 #include "manager/nodes/host_dependents.h"
 #include "manager/status/manager_visibility.h"
 #include "manager/status/volume_health.h"
+#include "manager/volumes/attachment.h"
 #include "metadata/lease/lease_transitions.h"
+#include "metadata/transfer.h"
 
 namespace twinblk {
 namespace {
@@ -41,7 +43,7 @@ std::string describe_blocker(const proto::VolumeRecord& volume, const std::strin
         "the migration with `twinblk volume attach {0} --host {1} --force`",
         volume.name(), migration.destination());
   }
-  if (volume.attachment().host() == host) {
+  if (volume.attachment().host() == host && !is_staging_name(volume.name())) {
     return fmt::format(
         "volume {0} is attached: migrate its VM with `twinblk volume migrate {0} --to HOST`, or "
         "stop the VM and run `twinblk volume detach {0}`",
@@ -127,10 +129,29 @@ Future<Status> end_root_leases(ManagerContext& context, std::string host) {
   co_return Status();
 }
 
-Future<Result<DrainProgress>> measure_host_drain(ManagerContext& context, std::string host) {
+// A running restore or import then continues on another host.
+Future<> detach_staging_volumes(AdminServices& services, std::string host) {
+  constexpr Duration kDetachTimeout = std::chrono::seconds(2);
+  const MetadataCache& cache = services.context.cache;
+  std::vector<admin::v1::DetachVolumeRequest> requests;
+  for (const std::uint64_t volume_id : cache.get_host_volume_ids(host)) {
+    const proto::VolumeRecord* volume = cache.find_volume(volume_id);
+    if (volume != nullptr && is_staging_name(volume->name()) &&
+        volume->attachment().host() == host) {
+      requests.emplace_back().set_name(volume->name());
+    }
+  }
+  for (const admin::v1::DetachVolumeRequest& request : requests) {
+    std::ignore = co_await run_operation(services, try_detach_volume, request, kDetachTimeout);
+  }
+}
+
+Future<Result<DrainProgress>> measure_host_drain(AdminServices& services, std::string host) {
+  ManagerContext& context = services.context;
   // A transaction that adds the host to a volume compares its record, so none follows this read.
   Status status = co_await context.cache.synchronize();
   CO_RETURN_IF_ERROR(status);
+  co_await detach_staging_volumes(services, host);
   status = co_await end_root_leases(context, host);
   CO_RETURN_IF_ERROR(status);
   status = co_await end_transfer_exports(context, host);
@@ -240,7 +261,7 @@ Future<Result<DrainProgress>> measure_storage_drain(AdminServices& services, std
 Future<Result<DrainProgress>> measure_drain(AdminServices& services, proto::NodeRecord node) {
   return node.role() == proto::NODE_ROLE_STORAGE
              ? measure_storage_drain(services, node.name(), node.is_removed())
-             : measure_host_drain(services.context, node.name());
+             : measure_host_drain(services, node.name());
 }
 
 Status validate_drain_complete(const std::string& name, const DrainProgress& progress) {

@@ -10,6 +10,7 @@
 #include "manager/snapshots/snapshot_records.h"
 #include "manager/volumes/attachment.h"
 #include "manager/volumes/volume_catalog.h"
+#include "metadata/transfer.h"
 #include "proto/snapshot_schedule.pb.h"
 
 namespace twinblk {
@@ -265,6 +266,7 @@ class Scheduler {
 Future<Result<api::SnapshotSchedule>> try_set_snapshot_schedule(
     Operation& operation, const api::SetSnapshotScheduleRequest& request) {
   const api::SnapshotSchedule& requested = request.schedule();
+  CO_RETURN_IF_ERROR(refuse_staging_name(requested.name().substr(0, requested.name().find('@'))));
   Result<Schedule> schedule = co_await read_schedule(operation, requested.name());
   CO_RETURN_IF_ERROR(schedule);
   if (requested.interval_seconds() == 0 || requested.interval_seconds() > kMaxIntervalSeconds ||

@@ -5,6 +5,7 @@
 #include "manager/volumes/volume_catalog.h"
 #include "manager/volumes/volume_host_call.h"
 #include "metadata/lease/migration_transitions.h"
+#include "metadata/transfer.h"
 #include "proto/migration.pb.h"
 
 namespace twinblk {
@@ -109,6 +110,7 @@ Future<Result<api::Volume>> describe_current_volume(Operation& operation, std::s
 Future<Result<api::AttachVolumeResponse>> try_migrate_volume(
     Operation& operation, const api::MigrateVolumeRequest& request) {
   CO_RETURN_IF_ERROR(validate_name("host", request.host()));
+  CO_RETURN_IF_ERROR(refuse_staging_name(request.name()));
   Result<NamedVolume> volume = co_await read_named_volume(operation, request.name());
   CO_RETURN_IF_ERROR(volume);
   const proto::VolumeRecord& record = volume->get_record();

@@ -9,6 +9,8 @@ import sys
 from typing import Any
 from unittest import mock
 
+import pytest
+
 from cinder_main import load_cinder
 
 
@@ -33,6 +35,13 @@ def run_action(driver: Any, action: str, volume: Any) -> None:
               cinder_driver, connect_host=connect_and_fail, copy_raw_image=refuse_calls)):
         if action == "connect":
             driver.initialize_connection(volume, {"twinblk_host": "host1"})
+        elif action == "late":  # The connection succeeds after the API's call has timed out.
+            with (mock.patch.object(cinder_driver, "connect_host", connect_host),
+                  mock.patch.object(cinder_driver, "time") as clock,
+                  pytest.raises(Exception, match="rpc_response_timeout")):
+                clock.monotonic.side_effect = [0, 61]
+                driver.initialize_connection(volume, {"twinblk_host": "host0"})
+            driver.remove_export(volume._context, volume)
         elif action == "undo":
             driver.remove_export(volume._context, volume)
         elif action == "download":

@@ -72,6 +72,16 @@ def test_interrupted_calls_leave_nothing_that_blocks_later_ones(cinder: CinderSe
     assert cinder.cluster.run_json("snapshot", "list", f"volume-{uploaded_id}") == []
 
 
+def test_connection_fails_after_the_timeout_of_its_caller(cinder: CinderService) -> None:
+    attached_id, new_id = (cinder.create_object("volume", size=1) for _ in range(2))
+    attachment = cinder.create_attachment(attached_id, make_connector("host0"))
+
+    interrupt_calls(cinder, late_renewal=attached_id, late=new_id)
+
+    write_bytes(attachment["connection_info"]["nbd_uri"], DATA)
+    assert cinder.get_report(new_id)["state"] == "detached"
+
+
 def test_deleting_the_attachment_of_a_writing_source_fences_it(cinder: CinderService) -> None:
     def write_until_fenced(uri: str, has_written: threading.Event) -> None:
         with connect_nbd(uri) as handle, pytest.raises(nbd.Error):

@@ -74,6 +74,33 @@ TEST_F(DrainDependentsTest, AttachedSnapshotBlocksTheDrainAndTheRemovalOfItsHost
   EXPECT_THAT(attach_snapshot(host).get_message(), HasSubstr("is draining"));
 }
 
+TEST_F(DrainDependentsTest, StagingVolumeIsDetachedByADrainAndCannotMigrate) {
+  options.host_count = 4;
+  start_cluster();
+  admin::v1::CreateVolumeRequest creation;
+  creation.set_name("incomplete-" + std::string(32, '0'));
+  creation.set_size_bytes(kMiB);
+  creation.set_paid_iops(100);
+  const auto volume = run_operation(cluster->call_manager(&Manager::create_volume, creation, 20s));
+  admin::v1::OpenTransferRequest transfer;
+  transfer.set_name(creation.name());
+  transfer.set_id(volume->id());
+  transfer.set_host("host3");
+  ASSERT_TRUE(run_operation(cluster->call_manager(&Manager::open_transfer, transfer, 20s)).is_ok());
+
+  admin::v1::MigrateVolumeRequest migration;
+  migration.set_name(creation.name());
+  migration.set_host("host2");
+  EXPECT_EQ(run_operation(cluster->call_manager(&Manager::migrate_volume, migration, 20s))
+                .get_status()
+                .get_code(),
+            ErrorCode::kFailedPrecondition);
+  ASSERT_OK(run_node_command(&Manager::drain_node, cluster->get_node("host3")));
+  transfer.clear_host();
+  EXPECT_NE(run_operation(cluster->call_manager(&Manager::open_transfer, transfer, 20s))->host(),
+            "host3");
+}
+
 TEST_F(DrainDependentsTest, RecoveryFromTwoCrashesDoesNotWaitForADrainedWitness) {
   options.host_count = 3;
   start_cluster();
