@@ -13,8 +13,14 @@ virtual machine. 4 KiB writes in µs, as p50 / p99. The last column is how long 
 | 5a5156be | 52 / 102 | 164 / 1,163 | 60,246 | 0.95 | 1 s |
 | 4020294 | 54 / 111 | 179 / 1,106 | 60,244 | 0.96 | 1 s |
 | 5a5156be | 56 / 111 | 211 / 1,139 | 60,245 | 0.95 | 10 s |
+| 4020294 | 59 / 122 | 528 / 1.4 s | 57,463 | 0.46 | 26 s |
+| 05ee76df | 51 / 107 | 6.0 s / 10.9 s | 23,717 | 0 | 361 s |
+| 4020294 | 72 / 156 | 242 / 1,425 | 60,242 | 0.94 | 70 s |
+| 05ee76df | 52 / 113 | 190 / 1,229 | 60,244 | 0.95 | 1 s |
+| 4020294 | 52 / 106 | 183 / 1,278 | 60,242 | 0.95 | 1 s |
+| 05ee76df | 52 / 108 | 152 / 1,073 | 60,244 | 0.96 | 1 s |
 
-No cost is visible up to 5a5156be. Both versions collapse when the hypervisor withholds CPU time, since a full host has no margin.
+No cost is visible. Both versions collapse when the hypervisor withholds CPU time, since a full host has no margin.
 
 Each bug's file has its other costs. The largest are that an incremental backup reads all the data that it reuses, that a volume without a witness commits its root ten times a
 second, and that a saturated backend delivers about 3% less in simulation.
