@@ -25,6 +25,7 @@ TOKEN_PREFIX = "page:"
 METADATA_PREFIX = "csi.storage.k8s.io/"
 LABELS = {METADATA_PREFIX + "pvc/namespace": "kubernetes/namespace",
           METADATA_PREFIX + "pvc/name": "kubernetes/claim"}
+MIN_XFS_BYTES = 300 << 20  # mkfs.xfs refuses a smaller device.
 
 
 def choose_size(capacity_range: Message, min_bytes: int) -> int:
@@ -92,6 +93,9 @@ class Controller:
             sizes = request.capacity_range
             size_bytes = (existing.size_bytes if existing
                           else choose_size(sizes, self._fetch_source_size(source)))
+            is_xfs = any(entry.mount.fs_type == "xfs" for entry in request.volume_capabilities)
+            if is_xfs and not existing and not parent:
+                size_bytes = choose_size(sizes, max(size_bytes, MIN_XFS_BYTES))
             rates = parse_parameters(
                 {**request.parameters, **request.mutable_parameters}, size_bytes)
             if existing and not (

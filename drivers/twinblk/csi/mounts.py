@@ -2,6 +2,7 @@
 
 import errno
 import json
+import logging
 import os
 import stat
 import subprocess
@@ -10,6 +11,8 @@ from pathlib import Path
 from grpc import StatusCode
 
 from twinblk.client import ApiError
+
+E2FSCK_CORRECTED = 1
 
 
 def run_program(*arguments: object, accepted_exit_code: int = 0,
@@ -83,6 +86,14 @@ def has_bind_mount(device: Path) -> bool:
     return any(Path(mount["fsroot"]).name == device.name
                and find_mounted_device(Path(mount["target"])) == device
                for mount in json.loads(output)["filesystems"])
+
+
+def repair_ext4(device: Path) -> None:
+    """Clears the state that an I/O error leaves, in which the kernel refuses growth."""
+    try:
+        run_program("e2fsck", "-p", device, accepted_exit_code=E2FSCK_CORRECTED)
+    except ApiError as error:
+        logging.warning("%s needs a manual repair: %s", device, error)
 
 
 def grow_file_system(device: Path) -> None:

@@ -1,7 +1,9 @@
 """The Node service. Its only state is the kernel's: loop devices and mounts."""
 
 import json
+import logging
 import os
+import re
 from pathlib import Path
 from typing import Any
 
@@ -18,12 +20,20 @@ from twinblk.protocol import Message
 CAPABILITIES = ("STAGE_UNSTAGE_VOLUME", "GET_VOLUME_STATS", "EXPAND_VOLUME")
 # `twinblk volume map` prints it if the requested export works, but the old device is in use.
 BROKEN_MAPPING_MESSAGE = "previous mapping no longer works"
+# The end of a socket's name: the ids of the volume and the export, and the machine generation.
+EXPORT_ID_PATTERN = re.compile(r"\.([0-9a-f]+-[0-9a-f]+)(-[0-9a-f]+)?\.nbd$")
 
 
 def parse_path(text: str) -> Path:
     if not text.startswith("/") or "\0" in text:
         raise ApiError(StatusCode.INVALID_ARGUMENT, f"path={text!r} is not an absolute path")
     return Path(text)
+
+
+def is_moved_export(stored_uri: str, current_uri: str) -> bool:
+    """True if both are of one attachment, whose host has since had a change of machine."""
+    stored, current = (EXPORT_ID_PATTERN.search(uri) for uri in (stored_uri, current_uri))
+    return bool(stored and current and stored[1] == current[1]) and stored_uri != current_uri
 
 
 def check_same_access(device: Path, is_read_only: bool) -> None:
@@ -96,7 +106,16 @@ class Node:
         require_fields(request, "volume_id", "staging_target_path", "volume_capability")
         name = parse_volume_id(request.volume_id)
         with self._pending.reserve_names(name):
-            self._stage_export(name, request, should_grow=True)
+            was_mapped = self._find_device(name) is not None
+            try:
+                self._stage_export(name, request, should_grow=True)
+            except ApiError as error:
+                # kubelet does not unstage after a final error.
+                if not was_mapped and not error.is_transient() and (
+                        device := self._find_device(name)):
+                    self._release_device(device, Path(request.staging_target_path))
+                    self._run_volume_command("unmap", name)
+                raise
 
     def _stage_export(self, name: str, request: Message, should_grow: bool = False) -> None:
         path, capability = parse_path(request.staging_target_path), request.volume_capability
@@ -114,19 +133,28 @@ class Node:
         try:
             device = self._map_export(name, nbd_uri, path)
         except ApiError:
-            self._client.call_method("ShowVolume", name=name)  # Raises NOT_FOUND.
-            raise
+            volume = self._client.call_method("ShowVolume", name=name)  # Raises NOT_FOUND.
+            if volume.attached_host != self._host or not is_moved_export(nbd_uri, volume.nbd_uri):
+                raise
+            nbd_uri = volume.nbd_uri
+            device = self._map_export(name, nbd_uri, path)
         if capability.HasField("block"):
             return
         if not mounts.find_mount(path):
             is_read_only = is_reader_only(capability)
             ensure_file_system(device, nbd_uri, file_system_type, may_format=not is_read_only)
+            if file_system_type == "ext4" and not is_read_only:
+                mounts.repair_ext4(device)
             # A clone has its source's UUID.
             flags = ["nouuid" if file_system_type == "xfs" else "defaults",
                      *capability.mount.mount_flags, *(["ro"] if is_read_only else [])]
             mounts.run_program("mount", "-t", file_system_type, "-o", ",".join(flags), device, path)
         if should_grow:
-            mounts.grow_file_system(device)  # A clone may be larger than its source.
+            try:
+                mounts.grow_file_system(device)  # A clone may be larger than its source.
+            except ApiError as error:
+                # A volume cannot shrink, so this error would make its data unreachable for good.
+                logging.warning("the file system of volume %s keeps its size: %s", name, error)
 
     def unstage_volume(self, request: Message) -> None:
         require_fields(request, "volume_id", "staging_target_path")

@@ -29,6 +29,8 @@ UPLOAD_SNAPSHOT_PREFIX = "upload-"
 # In a volume's admin metadata: the host of a connection that no attachment record has. Cinder never
 # terminates such a connection.
 PENDING_HOST_KEY = "twinblk_pending_host"
+# Also there: an image copy may have lowered the volume's paid rate.
+LOWERED_RATE_KEY = "twinblk_lowered_rate"
 SCHEDULER_POLL_INTERVAL_SECONDS = 0.5
 # The rest is for the request's time in the queue, and for Cinder's work after the driver's.
 RPC_TIMEOUT_FRACTION = 0.9
@@ -82,7 +84,12 @@ def end_pending_connection(client: Client, volume: Any) -> None:
     """Undoes a failed or interrupted call. The caller has the volume's lock."""
     if host := find_unused_host(volume):
         disconnect_host(client, volume.name, host)
-    db.volume_admin_metadata_delete(get_admin_context(), volume.id, PENDING_HOST_KEY)
+    context = get_admin_context()
+    db.volume_admin_metadata_delete(context, volume.id, PENDING_HOST_KEY)
+    if LOWERED_RATE_KEY in db.volume_admin_metadata_get(context, volume.id):
+        with ignore_not_found():
+            restore_rates(client, volume)
+        db.volume_admin_metadata_delete(context, volume.id, LOWERED_RATE_KEY)
 
 
 def record_pending_connection(volume: Any, host: str) -> None:
@@ -292,7 +299,7 @@ class TwinblkDriver(driver.BaseVD):  # type: ignore[misc]
         def choose_forced_attach(current: protocol.Message) -> Command:
             return "AttachVolume", {"host": host, "force": not current.attached_host}
 
-        export, is_rate_lowered = None, False
+        export = None
         record_pending_connection(volume, host)
         try:
             with self._copy_count_changed:
@@ -305,7 +312,8 @@ class TwinblkDriver(driver.BaseVD):  # type: ignore[misc]
                         if self._attached_copy_count:
                             self._copy_count_changed.wait()
                             continue
-                        is_rate_lowered = True
+                        db.volume_admin_metadata_update(
+                            get_admin_context(), volume.id, {LOWERED_RATE_KEY: "1"}, False)
                         client.call_method("UpdateVolume", name=volume.name, paid_iops=1)
                         export = client.change_volume(volume.name, choose_forced_attach)
                 self._attached_copy_count += 1
@@ -313,8 +321,6 @@ class TwinblkDriver(driver.BaseVD):  # type: ignore[misc]
         finally:
             try:
                 end_pending_connection(client, volume)
-                if is_rate_lowered:
-                    restore_rates(client, volume)
             finally:
                 if export is not None:
                     with self._copy_count_changed:

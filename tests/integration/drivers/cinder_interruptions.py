@@ -16,6 +16,8 @@ from cinder_main import load_cinder
 
 def run_action(driver: Any, action: str, volume: Any) -> None:
     from cinder.image import glance
+    from grpc import StatusCode
+    from twinblk.client import ApiError
     from twinblk.openstack import cinder_driver
     from twinblk.openstack.attachments import connect_host
 
@@ -45,6 +47,16 @@ def run_action(driver: Any, action: str, volume: Any) -> None:
         elif action == "undo":
             driver.remove_export(volume._context, volume)
         elif action == "download":
+            driver.copy_image_to_volume(volume._context, volume, images, "image")
+        elif action == "throttle":  # An image copy through a host without free paid IOPS.
+            call_method = driver._client.call_method
+
+            def refuse_attach(method: str, **fields: Any) -> Any:
+                if method == "AttachVolume":
+                    raise ApiError(StatusCode.FAILED_PRECONDITION, cinder_driver.FULL_HOST_MESSAGE)
+                return call_method(method, **fields)
+
+            driver._client.call_method = refuse_attach
             driver.copy_image_to_volume(volume._context, volume, images, "image")
         elif action == "upload":
             driver.copy_volume_to_image(volume._context, volume, images, {})

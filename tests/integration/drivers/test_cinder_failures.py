@@ -72,6 +72,20 @@ def test_interrupted_calls_leave_nothing_that_blocks_later_ones(cinder: CinderSe
     assert cinder.cluster.run_json("snapshot", "list", f"volume-{uploaded_id}") == []
 
 
+def test_next_call_restores_the_rates_that_an_interrupted_copy_lowered(
+    cinder: CinderService
+) -> None:
+    volume_id = cinder.create_object("volume", size=1)
+    paid_iops = cinder.get_report(volume_id)["paid_iops"]
+    run_program("qemu-img", "create", "-f", "qcow2", cinder.directory / "images/image", "1M")
+    interrupt_calls(cinder, throttle=volume_id)
+    assert cinder.get_report(volume_id)["paid_iops"] == 1
+
+    cinder.create_attachment(volume_id, make_connector("host1"))
+
+    assert cinder.get_report(volume_id)["paid_iops"] == paid_iops
+
+
 def test_connection_fails_after_the_timeout_of_its_caller(cinder: CinderService) -> None:
     attached_id, new_id = (cinder.create_object("volume", size=1) for _ in range(2))
     attachment = cinder.create_attachment(attached_id, make_connector("host0"))

@@ -45,6 +45,58 @@ def test_volume_with_a_zeroed_first_block_is_not_formatted(plugins: Plugins) -> 
     volume.remove_from_node(node)
 
 
+def test_failed_staging_leaves_no_mapping(plugins: Plugins) -> None:
+    controller, node = plugins
+    volume = CsiVolume(controller, {**EXT4, "mount": {"mount_flags": ["unknown-option"]}})
+    volume.attach_to_node(node)
+
+    assert node.get_error_code("NodeStageVolume", **volume.get_stage_fields(node)) == "INTERNAL"
+
+    assert not (node.directory / "mappings" / volume.id).exists()
+
+
+def test_small_xfs_claim_gets_a_size_that_can_be_formatted(plugins: Plugins) -> None:
+    controller, node = plugins
+    volume = CsiVolume(controller, XFS, 100 * MIB)
+    write_durably(volume.publish_on_node(node) / "file", DATA)
+    volume.remove_from_node(node)
+
+
+def test_staging_repairs_an_ext4_that_had_an_error(plugins: Plugins) -> None:
+    """The kernel grows no such file system."""
+    controller, node = plugins
+    volume = CsiVolume(controller, EXT4)
+    write_durably(volume.publish_on_node(node) / "file", DATA)
+    volume.remove_from_node(node)
+    volume.capability = BLOCK
+    run_program("debugfs", "-w", "-R", "ssv state 3", volume.publish_on_node(node))
+    volume.remove_from_node(node)
+
+    volume.capability = EXT4
+    assert (volume.publish_on_node(node) / "file").read_bytes() == DATA
+    volume.remove_from_node(node)
+    volume.capability = BLOCK
+    assert "with errors" not in run_program("dumpe2fs", "-h", volume.publish_on_node(node)).stdout
+    volume.remove_from_node(node)
+
+
+def test_staging_follows_its_export_to_a_new_path_but_not_to_a_later_export(
+    plugins: Plugins
+) -> None:
+    controller, node = plugins
+    volume = CsiVolume(controller, BLOCK)
+    volume.attach_to_node(node)
+    fields = volume.get_stage_fields(node)
+    # The same export under another machine generation.
+    fields["publish_context"] = {
+        "nbd_uri": fields["publish_context"]["nbd_uri"].replace(".nbd", "-7.nbd")}
+    node.call_method("NodeStageVolume", **fields)
+    volume.remove_from_node(node)
+
+    volume.attach_to_node(node)
+    assert node.get_error_code("NodeStageVolume", **fields) == "UNAVAILABLE"
+
+
 @pytest.mark.parametrize("capability", [EXT4, XFS], ids=["ext4", "xfs"])
 def test_interrupted_format_is_repeated(plugins: Plugins, capability: Any) -> None:
     from twinblk.csi import formatting, mounts
