@@ -3,7 +3,7 @@
 Known from the documents. A volume that had moved since was served from its old record, without the writes in its new
 log, and a new volume got the id of a lost one.
 
-## Fix
+## First fix: ids and epochs
 
 A shard registers with the epochs in its log, or the highest volume id of its roots. etcd allocates both before any
 device gets them, so a higher one shows a rollback. It has no signature, so one such node is refused and two stop the
@@ -20,19 +20,30 @@ A lease holder also refuses a volume whose root has a larger size than its recor
 
 **Cost.** A registration has about 15 bytes more for each volume in the log.
 
+## Second fix: the position on the drives
+
+A command that changed no device left no evidence, and an emptied etcd acted as a new cluster if the state directories were empty too.
+Now a manager first has a write quorum sync the command, and then sends its signed position, which the replica nodes store on their drives.
+A starting shard sends it like its journal's position. A restore refuses every volume if its source lacks one, and the refusal stores that
+revision, so that it outlasts the drives. A replica behind its own drives counts for no quorum. The drives' cluster id counts as a witness of an emptied etcd.
+
+**Rejected on paper: one round**, in which a node stores whatever its replica has. A drive could then hold an unconfirmed command, and the loss of
+that one state directory with etcd would refuse every volume for good. Counting quorums of drives instead misses a rollback that only one drive shows.
+
+**Wrong guess.** `volume destage` stored a position too, although it changes no record. A rollback across it then refused every volume for nothing.
+
+**Cost.** Each command takes one more round trip and one synced drive write, and times out while every drive of the replica nodes hangs. Failovers and
+new mirrors do not wait. A cluster whose etcd and state directories are returned to earlier copies is refused as a whole, where it used to run on without the later commands.
+
+`drive drain`, `undrain` and `remove` were confirmed without a write quorum. They now wait for one.
+
 ## What remains
 
-**Not fixed, although possible.** If the only evidence is a root's later epoch or snapshot, the managers do not stop. The storage
-nodes would have to register with each root's state. A volume whose root is ahead of its log is refused by itself.
-
-**Open, with a fix left to try.** A command that changes no device leaves no evidence that a manager reads. Storing a position on the
-drives with each command would end that, and make commands wait for the drives
-([restore-from-roots.md](../decisions/restore-from-roots.md)). It was not built.
-
-No fix exists only if the drives and the managers' audit logs are rolled back too. A run with a `volume update` after the copies, and
-one without, then have identical bytes; the first must stop, and the second is an ordinary restart. An earlier version of this file
-claimed that for intact drives, which a second reader (a model) refuted.
+A command that only its host has confirmed, because the replica nodes are down, reaches the drives when they return, if that manager still runs or another
+command follows. A joint rollback before that goes undetected. The host's log would need the position too, which is a change of its format; it was not built.
+The same holds for a command during which every drive of the replica nodes has failed or lacks space.
 
 ## Tests
 
-`JointMetadataRollbackTest`. `CommandThatChangedNoDeviceIsKept` is the expected failure.
+`JointMetadataRollbackTest`. `CommandsDuringAnOutageOfTheStorageNodesAreKept` is the expected failure. Tests of the merge that roll the replicas back on
+purpose now erase the drives' positions too, as on the drives of an earlier release.

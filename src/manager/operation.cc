@@ -105,10 +105,24 @@ Future<Status> Operation::replicate_changes() {
   if (!context.has_metadata_replicas) {
     co_return Status();
   }
+  const Revision revision = context.store.get_position().latest_revision();
+  const Status status = co_await store_in_journals(revision);
+  if (!status.is_ok() || !needs_replicas) {
+    co_return status;
+  }
+  pending_step =
+      "the change is in effect, but no storage node that replicates the metadata has completed a "
+      "write to a drive";
+  Future<Status> stored = context.replicas.is_durable(revision)
+                              ? context.replicas.wait_until_on_drives(revision)
+                              : context.replicas.try_store_on_drives(revision);
+  co_return co_await stored;
+}
+
+Future<Status> Operation::store_in_journals(Revision revision) {
   pending_step =
       "the change is in effect, but a loss of etcd would undo it, because too few of the storage "
       "nodes that replicate the metadata have stored it";
-  const Revision revision = context.store.get_position().latest_revision();
   Status status = co_await context.replicas.replicate_revisions();
   if (!status.is_ok() || !needs_replicas || context.replicas.is_durable(revision)) {
     co_return status;

@@ -92,6 +92,8 @@ class Operation {
   bool needs_other_manager = false;
 
  private:
+  Future<Status> store_in_journals(Revision revision);
+
   bool is_first_attempt_ = true;
   Backoff backoff_;
   std::optional<TimePoint> first_outage_time_;

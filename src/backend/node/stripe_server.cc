@@ -5,6 +5,7 @@
 #include "backend/node/common/cluster_member.h"
 #include "backend/node/conversion/device_freeze.h"
 #include "backend/node/conversion/frozen_chunk_service.h"
+#include "backend/node/drive_positions.h"
 #include "backend/node/repair/repair_service.h"
 #include "backend/node/scrub.h"
 #include "backend/node/space_service.h"
@@ -27,7 +28,8 @@ class RunningServer final : public StripeServer {
  public:
   RunningServer(EventLoop& loop, Network& network, StripeServerOptions options)
       : options_(std::move(options)),
-        member_(loop, network, options_.shard, options_.requires_capabilities,
+        positions_(loop, drives_),
+        member_(loop, network, options_.shard, options_.requires_capabilities, positions_,
                 [this] { return describe_drives(); }),
         groups_(
             create_group_directory(loop, member_.get_rpc_client(), member_.get_manager_client())),
@@ -63,6 +65,7 @@ class RunningServer final : public StripeServer {
   ServedDrives drives_;
   std::map<DriveId, std::string> mount_points_;
   std::vector<std::pair<const Device*, Status>> load_errors_;
+  DrivePositions positions_;
   storage::ClusterMember member_;
   std::unique_ptr<GroupCache> groups_;
   ServerContext context_;

@@ -13,9 +13,7 @@ std::string find_lost_object(const MetadataCache& cache, const proto::StoredObje
   const auto cluster =
       parse_record<proto::ClusterRecord>(cache.get_entry(std::string(kClusterKey)));
   const auto is_unallocated = [&cluster](std::uint64_t volume_id) {
-    return cluster.is_ok() && cluster->next_volume_id() != 0 &&
-           volume_id >= cluster->next_volume_id() &&
-           volume_id >> kVolumeCounterBits == cluster->next_volume_id() >> kVolumeCounterBits;
+    return cluster.is_ok() && is_volume_id_ahead(*cluster, volume_id);
   };
   if (is_unallocated(objects.max_root_volume_id())) {
     return fmt::format("the root of volume_id={}", objects.max_root_volume_id());

@@ -131,6 +131,7 @@ Future<Result<api::Drive>> try_update_drive(Operation& operation,
   }
   const auto found = co_await find_controller(operation, node_name);
   CO_RETURN_IF_ERROR(found);
+  operation.needs_replicas = true;
   if (request.action() != Request::UNDRAIN && operation.context.converter->needs_node(node_name)) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "storage node {} holds chunks until the conversion to stripes ends, so "

@@ -74,6 +74,9 @@ std::uint64_t find_max_stored_generation(const RestoreReports& reports) {
   std::uint64_t generation = 0;
   for (const auto& [shard, report] : reports) {
     generation = std::max(generation, report.max_stored_generation());
+    for (const proto::MetadataPosition& position : report.drive_positions()) {
+      generation = std::max(generation, position.generation());
+    }
     for (const auto& [volume_id, epoch] : report.log_epochs()) {
       generation =
           std::max({generation, get_id_generation(volume_id), get_epoch_generation(epoch)});
@@ -412,7 +415,8 @@ Result<FormerPlans> MetadataRestorer::make_former_plans(const Command& command,
   for (const proto::Refusal& refusal : sources.get_refusals()) {
     const Evidence evidence{refusal.restore_id()};
     const RestoreSource* source = sources.select_source(evidence);
-    if (source == nullptr || !sources.list_needed_replicas(evidence).empty() ||
+    if (source == nullptr || source->history.revision < refusal.confirmed_revision() ||
+        !sources.list_needed_replicas(evidence).empty() ||
         has_outdated_replica(sources, refusal.restore_id())) {
       continue;
     }
@@ -480,6 +484,12 @@ Future<Result<admin::v1::RestoreMetadataResponse>> MetadataRestorer::describe_re
     std::uint64_t generation) {
   const Status status = co_await context_.cache.synchronize();
   CO_RETURN_IF_ERROR(status);
+  // A rollback of etcd must not undo the restore unnoticed, but a restore needs no write quorum.
+  if (context_.has_metadata_replicas) {
+    const Revision revision = store_.get_position().latest_revision();
+    std::ignore = co_await context_.replicas.replicate_revisions();
+    std::ignore = co_await context_.replicas.try_store_on_drives(revision);
+  }
   admin::v1::RestoreMetadataResponse response;
   response.set_generation(generation);
   for (const auto& [volume_id, volume] : context_.cache.get_volumes()) {

@@ -24,15 +24,23 @@ constexpr Duration kMaxQuorumCheckTime = std::chrono::milliseconds(400);
 constexpr Duration kMaxQuorumSyncTime = std::chrono::milliseconds(1500);
 
 // The answers that complete a poll before its last call has ended.
-enum class PollGoal : std::uint8_t { kWriteQuorum, kRestoreQuorum, kEveryReplicaNode };
+enum class PollGoal : std::uint8_t {
+  kWriteQuorum,
+  kRestoreQuorum,
+  kDriveQuorum,
+  kEveryReplicaNode
+};
 
 // One UpdateReplicaRequest to each replica node.
 class ReplicaNodePoll {
  public:
   ReplicaNodePoll(ManagerContext& context, ReplicaNodeConfiguration replica_nodes,
-                  Revision revision)
+                  Revision revision, const proto::MetadataPosition* confirmed_position = nullptr)
       : context_(context), replica_nodes_(std::move(replica_nodes)) {
     request_.set_revision(revision);
+    if (confirmed_position != nullptr) {
+      *request_.mutable_confirmed_position() = *confirmed_position;
+    }
     for (const std::string& name : replica_nodes_.get_recipients()) {
       if (const proto::NodeRecord* node = context.cache.find_node(name)) {
         calls_.push_back(call_replica_node({name, node->shards(0).address()}));
@@ -52,6 +60,10 @@ class ReplicaNodePoll {
     return replica_nodes_.is_write_quorum(list_current_replica_nodes());
   }
   bool has_updating_write_quorum() const { return replica_nodes_.is_write_quorum(updating_names_); }
+  // True if a drive has the confirmed position, or a write quorum has no drive that could store it.
+  bool is_position_stored() const {
+    return !names_with_position_.empty() || replica_nodes_.is_write_quorum(unwritable_names_);
+  }
   Status make_quorum_error() const {
     std::set<std::string> names = replica_nodes_.list_members();
     std::erase_if(names, [current_names = list_current_replica_nodes()](const std::string& name) {
@@ -88,6 +100,9 @@ class ReplicaNodePoll {
   }
 
   bool has_reached_goal(PollGoal goal) const {
+    if (goal == PollGoal::kDriveQuorum) {
+      return replica_nodes_.is_write_quorum(names_with_position_);
+    }
     if (goal != PollGoal::kRestoreQuorum) {
       return goal == PollGoal::kWriteQuorum && has_write_quorum();
     }
@@ -121,6 +136,11 @@ class ReplicaNodePoll {
     } else if (response.position().cluster_id() != 0) {
       updating_names_.insert(name);
     }
+    if (response.drive_state() == proto::UpdateReplicaResponse::DRIVE_STATE_STORED) {
+      names_with_position_.insert(name);
+    } else if (response.drive_state() == proto::UpdateReplicaResponse::DRIVE_STATE_UNWRITABLE) {
+      unwritable_names_.insert(name);
+    }
   }
 
   ManagerContext& context_;
@@ -129,7 +149,9 @@ class ReplicaNodePoll {
   std::size_t ended_count_ = 0;
   ReplicaNodeRevisions witnessed_revisions_;
   ReplicaNodeRevisions durable_revisions_;
-  std::set<std::string> updating_names_;  // They answered, and were current within kMaxLagMs.
+  std::set<std::string> updating_names_;       // They answered, and were current within kMaxLagMs.
+  std::set<std::string> names_with_position_;  // The confirmed position is on one of their drives.
+  std::set<std::string> unwritable_names_;
   bool has_refusal_ = false;
   std::vector<std::string> lag_descriptions_;
   Condition call_ended_;
@@ -213,20 +235,58 @@ Future<Status> ReplicaQuorum::run_round() {
   co_return is_complete.get_status();
 }
 
+// The drives get only what no verified restore can lack, so that one of them suffices as evidence.
+Future<Status> ReplicaQuorum::run_drive_round() {
+  if (!is_durable(required_drive_revision_)) {
+    const Status status = co_await round_.request_read();
+    CO_RETURN_IF_ERROR(status);
+  }
+  GuardedStore& store = context_.store;
+  CO_RETURN_IF_ERROR(store.check_state());
+  const std::uint64_t generation = store.get_history().generation.generation();
+  if (get_revision_generation(required_drive_revision_) != generation) {
+    required_drive_revision_ = 0;
+  }
+  if (get_revision_generation(durable_revision_) != generation ||
+      durable_revision_ <= drive_revision_) {
+    co_return Status();
+  }
+  // The id of such a cluster may be that of an emptied etcd.
+  if (!has_placement_map(store.get_replica())) {
+    drive_revision_ = durable_revision_;
+    co_return Status();
+  }
+  const proto::MetadataPosition position = store.sign_earlier_position(durable_revision_);
+  ReplicaNodePoll poll(context_, context_.cache.get_replica_nodes(), position.revision(),
+                       &position);
+  co_await poll.wait_for_answers(PollGoal::kDriveQuorum);
+  const Status status = co_await poll.check_refusals();
+  CO_RETURN_IF_ERROR(status);
+  if (poll.is_position_stored()) {
+    drive_revision_ = position.revision();
+  }
+  co_return Status();
+}
+
 Future<> ReplicaQuorum::change_replica_nodes_continuously() {
   while (true) {
     co_await context_.loop.sleep_for(kChangeInterval);
-    if (context_.store.check_state().is_ok() && context_.cache.check_freshness().is_ok() &&
-        has_placement_map(context_.store.get_replica()) &&
-        context_.cache.get_replica_nodes().needs_change()) {
+    if (!context_.store.check_state().is_ok() || !context_.cache.check_freshness().is_ok() ||
+        !has_placement_map(context_.store.get_replica())) {
+      continue;
+    }
+    if (context_.cache.get_replica_nodes().needs_change()) {
       std::ignore = co_await run_round();
+    } else if (drive_revision_ < required_drive_revision_) {
+      std::ignore = co_await drive_round_.request_read();
     }
   }
 }
 
-Future<Status> ReplicaQuorum::repeat_rounds(Revision revision, const Revision& reached_revision) {
+Future<Status> ReplicaQuorum::repeat_rounds(CoalescedRead& round, Revision revision,
+                                            const Revision& reached_revision) {
   while (true) {
-    const Status status = co_await round_.request_read();
+    const Status status = co_await round.request_read();
     CO_RETURN_IF_ERROR(status);
     if (context_.store.get_position().generation() != get_revision_generation(revision)) {
       co_return make_error(ErrorCode::kConflict, "the metadata was restored during the command");
@@ -251,15 +311,27 @@ bool ReplicaQuorum::is_durable(Revision revision) const {
 }
 
 Future<Status> ReplicaQuorum::wait_until_durable(Revision revision) {
-  return repeat_rounds(revision, durable_revision_);
+  required_drive_revision_ = std::max(required_drive_revision_, revision);
+  return repeat_rounds(round_, revision, durable_revision_);
+}
+
+Future<Status> ReplicaQuorum::wait_until_on_drives(Revision revision) {
+  required_drive_revision_ = std::max(required_drive_revision_, revision);
+  return repeat_rounds(drive_round_, revision, drive_revision_);
+}
+
+Future<Status> ReplicaQuorum::try_store_on_drives(Revision revision) {
+  required_drive_revision_ = std::max(required_drive_revision_, revision);
+  return is_durable(revision) ? drive_round_.request_read() : Future<Status>::make_ready();
 }
 
 Future<Status> ReplicaQuorum::wait_until_stored(const std::string& name, Revision revision) {
-  return repeat_rounds(revision, stored_revisions_[name] = 0);
+  return repeat_rounds(round_, revision, stored_revisions_[name] = 0);
 }
 
 Future<Status> ReplicaQuorum::confirm_history() {
-  return repeat_rounds(context_.store.get_position().latest_revision(), confirmed_revision_);
+  return repeat_rounds(round_, context_.store.get_position().latest_revision(),
+                       confirmed_revision_);
 }
 
 Future<Status> ReplicaQuorum::poll_positions() {

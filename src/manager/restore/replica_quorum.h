@@ -23,7 +23,12 @@ class ReplicaQuorum {
   // True if a write quorum (ReplicaNodeQuorum) has `revision`, so that no restore undoes it (I22).
   bool is_durable(Revision revision) const;
   Future<Status> wait_until_durable(Revision revision);
-  // The same for the replica of one selected replica node.
+  // Makes the replica nodes store the position of a durable `revision` on their drives, which then
+  // show a rollback of etcd and the state directories past it (I21). It waits until one drive has
+  // it, unless none is writable. The second makes one attempt, and continues in the background.
+  Future<Status> wait_until_on_drives(Revision revision);
+  Future<Status> try_store_on_drives(Revision revision);
+  // As wait_until_durable(), for the replica of one selected replica node.
   Future<Status> wait_until_stored(const std::string& name, Revision revision);
   // Waits until a write quorum has answered. Call it between the allocation of an id and a write
   // under that id, which a rolled-back etcd may have allocated twice.
@@ -40,8 +45,8 @@ class ReplicaQuorum {
   Future<Status> sync_write_quorum() { return quorum_sync_.request_read(); }
   // Describes each replica node that answers, but whose replica has not been current for 10 s.
   Future<std::vector<std::string>> list_lagging_replicas();
-  // Changes the ReplicaNodeConfiguration whenever other replica nodes are selected. It never
-  // completes.
+  // Changes the ReplicaNodeConfiguration whenever other replica nodes are selected, and repeats
+  // the attempts to store a position on the drives. It never completes.
   Future<> change_replica_nodes_continuously();
 
  private:
@@ -49,15 +54,20 @@ class ReplicaQuorum {
   // changed.
   Future<Result<bool>> poll_replica_nodes(KeyValue& entry);
   Future<Status> run_round();
+  Future<Status> run_drive_round();
   Future<Status> poll_positions();
   Future<Status> poll_write_quorum(bool needs_sync);
-  Future<Status> repeat_rounds(Revision revision, const Revision& reached_revision);
+  Future<Status> repeat_rounds(CoalescedRead& round, Revision revision,
+                               const Revision& reached_revision);
 
   ManagerContext& context_;
   Revision durable_revision_ = 0;    // In a write quorum of the replicas.
   Revision confirmed_revision_ = 0;  // Seen before a write quorum had a valid position.
   std::map<std::string, Revision> stored_revisions_;  // By name. No entry is erased.
   CoalescedRead round_{[this] { return run_round(); }};
+  Revision drive_revision_ = 0;           // Of the position on the drives.
+  Revision required_drive_revision_ = 0;  // Of the latest change that was to be made durable.
+  CoalescedRead drive_round_{[this] { return run_drive_round(); }};
   std::uint64_t polled_term_id_ = 0;  // Of the latest complete poll_positions().
   CoalescedRead position_poll_{[this] { return poll_positions(); }};
   bool lacks_write_quorum_ = false;  // In the latest poll_write_quorum().

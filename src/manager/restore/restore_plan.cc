@@ -51,6 +51,7 @@ class RestorePlanner {
                         generation_, kMaxGeneration);
     }
     compare_map_versions();
+    compare_drive_positions();
     compare_log_epochs();
     refuse_lost_logs();
     restore_images();
@@ -451,7 +452,7 @@ class RestorePlanner {
                                 bool has_write_quorum) const {
     const auto has_replica = [this](const std::string& name) {
       const auto report = input_.reports.find({name, 0});
-      return report != input_.reports.end() && report->second.has_replica_position();
+      return report != input_.reports.end() && has_current_replica(report->second);
     };
     return input_.lost_nodes.empty() &&
            (input_.has_every_confirmed_command ||
@@ -461,7 +462,7 @@ class RestorePlanner {
   bool has_contained_replica(const std::string& name) const {
     const auto report = input_.reports.find({name, 0});
     // A state directory from before a refusal may have been absent while another one confirmed.
-    return report != input_.reports.end() && report->second.has_replica_position() &&
+    return report != input_.reports.end() && has_current_replica(report->second) &&
            plan_.history.is_compatible_with(report->second.position()) &&
            !input_.source.follows_refusal_after(report->second.position()) &&
            input_.source.contains_position(report->second.replica_position());
@@ -625,6 +626,32 @@ class RestorePlanner {
     }
   }
 
+  // A drive has only positions that a write quorum has stored. If the shard's replica has one too,
+  // it has taken part in the selection of the source.
+  void compare_drive_positions() {
+    for (const auto& [shard, report] : input_.reports) {
+      for (const proto::MetadataPosition& position : report.drive_positions()) {
+        if (!has_current_replica(report) && !input_.source.contains_position(position)) {
+          confirmed_revision_ = std::max(confirmed_revision_, position.revision());
+          general_cause_ = fmt::format(
+              "the drives of {} show a command at revision={}, which no state "
+              "directory has",
+              shard.first, position.revision());
+        }
+      }
+    }
+  }
+
+  // A fragment opens only when a write quorum has its record. A later generation's ids precede no
+  // refusal that this source could lift.
+  bool is_unknown_log(const proto::ClusterRecord& cluster, std::uint64_t volume_id) const {
+    const std::string key = make_volume_key(volume_id);
+    return is_volume_id_ahead(cluster, volume_id) && !plan_.values.contains(key) &&
+           !deleted_keys_.contains(key) && !causes_.contains(key) &&
+           (input_.former_plans != nullptr ||
+            get_id_generation(volume_id) <= plan_.history.generation.generation());
+  }
+
   // If a device shows a change that no journal knows of, the journals are rolled back too, and
   // prove nothing about any volume.
   void compare_log_epochs() {
@@ -632,8 +659,13 @@ class RestorePlanner {
     if (are_journals_silent && !input_.lost_object.empty()) {
       general_cause_ = fmt::format("no state directory knows of {}", input_.lost_object);
     }
+    const auto cluster = find_record<proto::ClusterRecord>(plan_.values, std::string(kClusterKey));
     for (const auto& [shard, report] : input_.reports) {
       for (const auto& [volume_id, epoch] : report.log_epochs()) {
+        if (general_cause_.empty() && cluster && is_unknown_log(*cluster, volume_id)) {
+          general_cause_ = fmt::format("no state directory knows of the log of volume_id={} on {}",
+                                       volume_id, shard.first);
+        }
         const std::string key = make_volume_key(volume_id);
         const auto volume = find_record<proto::VolumeRecord>(plan_.values, key);
         if (volume && epoch > volume->epoch() && !causes_.contains(key)) {
@@ -757,6 +789,7 @@ class RestorePlanner {
     refusal.set_source_revision(plan_.history.revision);
     refusal.set_min_generation(get_revision_generation(latest_revision_));
     refusal.set_has_marked_commands(true);
+    refusal.set_confirmed_revision(confirmed_revision_);
     record_unknown_deletion(input_.reports, refusal);
     return refusal;
   }
@@ -857,6 +890,7 @@ class RestorePlanner {
   std::map<std::string_view, std::vector<ReportedEntry>> branch_entries_;  // Their other changes.
   std::uint64_t generation_ = 0;
   Revision latest_revision_ = 0;
+  Revision confirmed_revision_ = 0;  // The highest on a drive that the source lacks.
   // The terms after the snapshot, by first revision. The nodes' positions stay in the history.
   std::map<Revision, std::uint64_t> later_terms_;
   std::vector<const proto::TermList*> former_terms_;  // Of the former plans that are used.

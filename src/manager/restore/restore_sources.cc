@@ -91,12 +91,18 @@ void record_reported_branch(const MetadataHistory& reported, RestoreSource& sour
 
 proto::RestoreReportRequest make_former_report(const proto::RestoreReportRequest& report,
                                                std::uint64_t restore_id) {
-  if (!lists_refusal(report.position(), restore_id)) {
-    return report;
-  }
   proto::RestoreReportRequest former;
-  if (report.former_reports().contains(restore_id)) {
+  if (!lists_refusal(report.position(), restore_id)) {
+    former = report;
+  } else if (report.former_reports().contains(restore_id)) {
     former = report.former_reports().at(restore_id);
+  }
+  former.clear_drive_positions();
+  for (const proto::MetadataPosition& position : report.drive_positions()) {
+    if (lists_refusal(position, restore_id)) {
+      break;
+    }
+    *former.add_drive_positions() = position;
   }
   former.set_incarnation(report.incarnation());
   *former.mutable_log_epochs() = report.log_epochs();
@@ -132,6 +138,13 @@ bool are_diverged_at(const proto::MetadataPosition& first, const proto::Metadata
   const std::uint64_t first_id = find_term_id(first.terms(), revision);
   const std::uint64_t second_id = find_term_id(second.terms(), revision);
   return first_id != 0 && second_id != 0 && first_id != second_id;
+}
+
+bool has_current_replica(const proto::RestoreReportRequest& report) {
+  return report.has_replica_position() &&
+         std::ranges::all_of(report.drive_positions(), [&](const proto::MetadataPosition& stored) {
+           return stored.revision() <= report.replica_position().revision();
+         });
 }
 
 bool lists_refusal(const proto::MetadataPosition& position, std::uint64_t restore_id) {
@@ -207,6 +220,12 @@ Status RestoreSources::add_report(const ReportingShard& shard, proto::RestoreRep
     }
   };
   accept_positions(report);
+  auto& drive_positions = *report.mutable_drive_positions();
+  const auto is_foreign = [this](const proto::MetadataPosition& position) {
+    return position.cluster_id() != cluster_id_;
+  };
+  drive_positions.erase(std::remove_if(drive_positions.begin(), drive_positions.end(), is_foreign),
+                        drive_positions.end());
   for (auto& [restore_id, former] : *report.mutable_former_reports()) {
     accept_positions(former);
   }
@@ -224,6 +243,11 @@ void RestoreSources::update_refusals() {
     if (report.position().generation() > latest.generation()) {
       latest = report.position();
     }
+    for (const proto::MetadataPosition& position : report.drive_positions()) {
+      if (position.generation() > latest.generation()) {
+        latest = position;
+      }
+    }
   }
   refusals_.assign(latest.refusals().begin(), latest.refusals().end());
   former_reports_.clear();
@@ -237,8 +261,12 @@ void RestoreSources::update_refusals() {
 }
 
 void record_unknown_deletion(const RestoreReports& reports, proto::Refusal& refusal) {
+  const auto shows_deletion = [&refusal](const proto::MetadataPosition& position) {
+    return position.deletion_revision() > refusal.source_revision();
+  };
   for (const auto& [shard, report] : reports) {
-    if (report.position().deletion_revision() > refusal.source_revision()) {
+    if (shows_deletion(report.position()) ||
+        std::ranges::any_of(report.drive_positions(), shows_deletion)) {
       refusal.set_has_unknown_deletion(true);
     }
   }
@@ -366,7 +394,7 @@ bool RestoreSources::has_every_confirmed_command(const RestoreSource& source,
       return false;
     }
     const proto::RestoreReportRequest& report = entry->second;
-    return report.has_replica_position() && !source.follows_refusal_after(report.position()) &&
+    return has_current_replica(report) && !source.follows_refusal_after(report.position()) &&
            (source.contains_position(report.replica_position()) ||
             find_source(report.replica_position()) != nullptr);
   };

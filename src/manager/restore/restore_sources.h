@@ -68,6 +68,9 @@ std::uint64_t find_term_id(const proto::TermList& terms, Revision revision);
 bool are_diverged_at(const proto::MetadataPosition& first, const proto::MetadataPosition& second,
                      Revision revision);
 
+// True if the shard has a replica, and its drives do not show that to be rolled back.
+bool has_current_replica(const proto::RestoreReportRequest& report);
+
 bool lists_refusal(const proto::MetadataPosition& position, std::uint64_t restore_id);
 // Sets has_unknown_deletion if one of `reports`, which precede the refusal, shows that.
 void record_unknown_deletion(const RestoreReports& reports, proto::Refusal& refusal);

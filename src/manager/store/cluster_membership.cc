@@ -66,14 +66,17 @@ Status ClusterMembership::check_cluster_ids(const Generation& generation,
         may_be_emptied ? ". If etcd was emptied instead, start the other nodes" : "");
     return record_refusal(node_name, error, position, now);
   }
-  if (is_foreign(position.device().cluster_id())) {
+  const std::uint64_t device_cluster_id = position.device().cluster_id() != 0
+                                              ? position.device().cluster_id()
+                                              : position.drive_position().cluster_id();
+  if (is_foreign(device_cluster_id)) {
     COUNT_PROBE("manager.foreign_device_refused");
     const Status error = make_error(
         ErrorCode::kRefused,
         "node {} is refused: its device belongs to cluster_id={:x}, but this cluster has {:x}; {}",
-        node_name, position.device().cluster_id(), generation.cluster_id(), kDeviceAdvice);
+        node_name, device_cluster_id, generation.cluster_id(), kDeviceAdvice);
     Status refusal = record_refusal(node_name, error, {}, now);
-    refusals_.at(node_name).device_cluster_id = position.device().cluster_id();
+    refusals_.at(node_name).device_cluster_id = device_cluster_id;
     return refusal;
   }
   return {};
@@ -153,7 +156,8 @@ bool ClusterMembership::is_etcd_emptied(std::uint64_t cluster_id, TimePoint now)
   std::ptrdiff_t witness_count = 0;
   bool had_placement_map = false;
   for (const auto& [node_name, refusal] : refusals_) {
-    if (refusal.journal_cluster_id == cluster_id && refusal.expiry > now) {
+    if ((refusal.journal_cluster_id == cluster_id || refusal.device_cluster_id == cluster_id) &&
+        refusal.expiry > now) {
       ++witness_count;
       had_placement_map = had_placement_map || !refusal.is_provisional;
     }

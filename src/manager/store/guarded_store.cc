@@ -162,6 +162,21 @@ proto::MetadataPosition GuardedStore::sign_read_position() {
   return signer_.sign_position(std::move(position));
 }
 
+proto::MetadataPosition GuardedStore::sign_earlier_position(Revision revision) {
+  proto::MetadataPosition position = history_.get_position();
+  position.set_revision(std::min(revision, history_.revision));
+  position.set_latest_revision(position.revision());
+  position.set_deletion_revision(
+      std::min(replica_.find_entry(kDeletionKey).revision, position.revision()));
+  for (const proto::TermList::Term& term : history_.terms.terms()) {
+    if (term.first_revision() <= position.revision()) {
+      position.set_term_id(term.id());
+      position.set_term_revision(term.first_revision());
+    }
+  }
+  return signer_.sign_position(std::move(position));
+}
+
 // Replacing etcd's data breaks the watch, so a failed watch suspends all access until
 // verify_store() has succeeded and get_position() includes the latest term.
 Future<Status> GuardedStore::wait_until_usable() {
@@ -287,15 +302,31 @@ Future<Status> GuardedStore::verify_position(std::string node_name,
     CO_RETURN_IF_ERROR(status);
   }
   CO_RETURN_IF_ERROR(check_state());
-  if (const Status refusal = check_cluster_ids(node_name, position);
-      !refusal.is_ok() && (position.cluster_id() == history_.generation.cluster_id() ||
-                           !membership_.is_etcd_emptied(position.cluster_id(), loop_.get_time()))) {
+  const Status refusal = check_cluster_ids(node_name, position);
+  const proto::MetadataPosition drive_position = position.drive_position();
+  position.clear_drive_position();
+  if (!refusal.is_ok() && !shows_emptied_etcd(position)) {
+    if (shows_emptied_etcd(drive_position)) {
+      const Status verdict = co_await verify_history(node_name, drive_position);
+      CO_RETURN_IF_ERROR(verdict);
+    }
     co_return refusal;
   }
-  const Status verdict = co_await verify_history(node_name, position);
+  Status verdict = co_await verify_history(node_name, position);
+  // A restore has superseded an earlier generation, so a node that it lacked needs only an empty
+  // state directory.
+  if (verdict.is_ok() && drive_position.cluster_id() == history_.generation.cluster_id() &&
+      drive_position.generation() >= history_.generation.generation()) {
+    verdict = co_await verify_history(node_name, drive_position);
+  }
   CO_RETURN_IF_ERROR(verdict);
   co_return membership_.check_device_contents(history_.generation.cluster_id(), node_name,
                                               position.device(), loop_.get_time());
+}
+
+bool GuardedStore::shows_emptied_etcd(const proto::MetadataPosition& position) const {
+  return position.cluster_id() != history_.generation.cluster_id() &&
+         membership_.is_etcd_emptied(position.cluster_id(), loop_.get_time());
 }
 
 Status GuardedStore::check_cluster_ids(const std::string& node_name,

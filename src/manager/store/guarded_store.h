@@ -75,6 +75,8 @@ class GuardedStore final : public MetadataStore {
   proto::MetadataPosition sign_position(const proto::MetadataPosition& node_position);
   // The same for a pushed record, with the revision of the latest read_history() in the same term.
   proto::MetadataPosition sign_read_position();
+  // The same for an earlier revision of this generation, or for the watch's if that is lower.
+  proto::MetadataPosition sign_earlier_position(Revision revision);
   const MetadataHistory& get_history() const { return history_; }
   const MetadataReplica& get_replica() const { return replica_; }
 
@@ -90,6 +92,8 @@ class GuardedStore final : public MetadataStore {
   // was at `raw_store_revision`.
   Status finish_operation(Revision start_revision, Revision raw_revision,
                           Revision raw_store_revision);
+  // True if etcd has lost the cluster of `position`, which a refused node has sent.
+  bool shows_emptied_etcd(const proto::MetadataPosition& position) const;
   Future<Status> verify_history(std::string node_name, proto::MetadataPosition position);
   Status verify_claim(const MetadataHistory& history, const std::string& node_name,
                       const proto::MetadataPosition& position);

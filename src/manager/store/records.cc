@@ -60,6 +60,11 @@ bool is_volume_id_allocated(const proto::ClusterRecord& cluster, std::uint64_t v
              });
 }
 
+bool is_volume_id_ahead(const proto::ClusterRecord& cluster, std::uint64_t volume_id) {
+  return cluster.next_volume_id() != 0 && volume_id >= cluster.next_volume_id() &&
+         volume_id >> kVolumeCounterBits == cluster.next_volume_id() >> kVolumeCounterBits;
+}
+
 std::uint32_t get_shard_index(const proto::NodeRecord& host, const proto::VolumeRecord& volume) {
   return volume.shard_key() % static_cast<std::uint32_t>(host.shards_size());
 }

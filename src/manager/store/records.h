@@ -36,6 +36,8 @@ Status validate_name(std::string_view kind, std::string_view name);
 std::string_view get_role_name(proto::NodeRole role);
 
 bool is_volume_id_allocated(const proto::ClusterRecord& cluster, std::uint64_t volume_id);
+// True if the id has the cluster's prefix, and its counter has not reached it.
+bool is_volume_id_ahead(const proto::ClusterRecord& cluster, std::uint64_t volume_id);
 
 // These require a node with at least one shard.
 std::uint32_t get_shard_index(const proto::NodeRecord& host, const proto::VolumeRecord& volume);

@@ -267,7 +267,17 @@ proto::MetadataPosition NodeJournal::make_request_position() const {
   } else if (!is_registered_ && options_.describe_device) {
     *position.mutable_device() = options_.describe_device();
   }
+  if (!is_registered_) {
+    if (std::vector<proto::MetadataPosition> stored = list_drive_positions(); !stored.empty()) {
+      *position.mutable_drive_position() = std::move(stored.back());
+    }
+  }
   return position;
+}
+
+std::vector<proto::MetadataPosition> NodeJournal::list_drive_positions() const {
+  return options_.drive_positions != nullptr ? options_.drive_positions->list_positions()
+                                             : std::vector<proto::MetadataPosition>();
 }
 
 proto::StoredObjects NodeJournal::describe_stored_objects() const {

@@ -9,6 +9,7 @@
 #include "base/synchronization.h"
 #include "io/loop/event_loop.h"
 #include "metadata/cluster_binding.h"
+#include "metadata/replica/drive_position_store.h"
 #include "metadata/replica/journal_file.h"
 #include "metadata/replica/metadata_replica.h"
 #include "metadata/shard_options.h"
@@ -26,6 +27,7 @@ struct NodeJournalOptions {
   // Describes the device's contents, so that the managers refuse one from another cluster. A device
   // that is unreadable has no format_id.
   std::function<proto::DeviceOrigin()> describe_device;
+  DrivePositionStore* drive_positions = nullptr;  // Null on a host.
 };
 
 // What one shard of a host or storage node durably knows of the metadata: the latest position in
@@ -69,6 +71,7 @@ class NodeJournal {
 
   void load_file();
   proto::MetadataPosition make_request_position() const;
+  std::vector<proto::MetadataPosition> list_drive_positions() const;
   void bind_device();
   Status accept_position(const proto::MetadataPosition& position);
   void record_new_entries(proto::JournalUpdate update);

@@ -140,10 +140,20 @@ Future<Result<Message<proto::UpdateReplicaResponse>>> NodeJournal::update_replic
     }
     co_return response;
   }
+  const TimePoint deadline = loop_.get_time() + kMaxUpdateDuration;
   // Revision zero asks only for the position.
   if (request.body.revision() != 0) {
     co_await wait_at_most(loop_, kMaxUpdateDuration,
                           fetch_revision(peer.name, request.body.revision()));
+  }
+  if (request.body.has_confirmed_position() && options_.drive_positions != nullptr) {
+    response.body.set_drive_state(proto::UpdateReplicaResponse::DRIVE_STATE_PENDING);
+    // A replica that is behind its drives is thus known to be rolled back.
+    if (durable_replica_revision_ >= request.body.confirmed_position().revision()) {
+      const DrivePositionStore::State state = co_await options_.drive_positions->store_position(
+          request.body.confirmed_position(), deadline - loop_.get_time());
+      response.body.set_drive_state(state);
+    }
   }
   *response.body.mutable_position() = make_request_position();
   response.body.set_durable_revision(durable_replica_revision_);
@@ -212,6 +222,10 @@ proto::RestoreReportRequest NodeJournal::make_report() const {
   *report.mutable_log_epochs() = describe_stored_objects().log_epochs();
   if (options_.describe_device) {
     report.set_max_stored_generation(options_.describe_device().max_generation());
+  }
+  for (proto::MetadataPosition& position : list_drive_positions()) {
+    position.clear_proof();
+    *report.add_drive_positions() = std::move(position);
   }
   return report;
 }

@@ -63,6 +63,9 @@ TEST_P(LegacyRefusalRestoreTest, IsLiftedAfterAnUpgrade) {
   for (SimulatedNode* node : cluster.list_nodes()) {
     std::ranges::transform(node->journals, node->journals.begin(), convert_to_legacy_journal);
   }
+  for (SimulatedNode* node : cluster.list_nodes(NodeType::kStorage)) {
+    erase_drive_positions(*node);
+  }
   KeyValueList contents = cluster.get_metadata_server().read_prefix("");
   KeyValue& generation = *std::ranges::find(contents.entries, kGenerationKey, &KeyValue::key);
   generation.value = remove_refusals(generation.value.value_or(""));

@@ -526,6 +526,7 @@ TEST_F(RestoreFaultTest, RollbackOfEtcdAndTheReplicasErasesNoGroupThatMovedSince
   std::ranges::for_each(kAllTypes, std::bind_front(&RestoreOperator::crash_nodes, this));
   for (const auto& [node, journals] : old_journals) {
     node->journals = journals;
+    erase_drive_positions(*node);
   }
   replace_etcd(etcd_snapshot, {NodeType::kManager, NodeType::kStorage});
   start_data_plane();

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "backend/node/drive_positions.h"
 #include "manager/restore/merge_rules.h"
 
 namespace twinblk {
@@ -100,6 +101,24 @@ void RestoreOperator::run_with_temporary_replicas(absl::FunctionRef<void()> acti
   for (auto& [node, journals] : saved_journals) {
     cluster.crash_node(*node, CrashMode::kProcessKill);
     node->journals = std::move(journals);
+    erase_drive_positions(*node);
+  }
+}
+
+void RestoreOperator::erase_drive_positions(SimulatedNode& node) {
+  for (const std::unique_ptr<SimulatedDevice>& device : node.devices) {
+    device->set_event_loop(cluster.get_operator_loop());
+    const auto store = simulator.run_until_ready(
+        stripe::DeviceStore::open_store(cluster.get_operator_loop(), *device));
+    stripe::DriveStore::RecordUpdates erasures;
+    for (const auto& [key, value] : (*store)->get_records()) {
+      if (key.starts_with(stripe::kPositionRecordPrefix)) {
+        erasures[key] = std::nullopt;
+      }
+    }
+    const Status status = simulator.run_until_ready((*store)->write_records(std::move(erasures)));
+    CHECK(status.is_ok(), "{}", status);
+    device->crash(CrashMode::kProcessKill);
   }
 }
 

@@ -49,6 +49,8 @@ class RestoreOperator {
   // The stopped storage nodes run during `action`, which can thus open fragments. They
   // are stopped afterwards, and their state directories are rolled back to before it.
   void run_with_temporary_replicas(absl::FunctionRef<void()> action);
+  // The drives of the stopped storage node then show no command, like those of an earlier release.
+  void erase_drive_positions(SimulatedNode& node);
   // The nodes cannot connect to the managers, which can still connect to them.
   void close_manager_ports(bool is_closed);
   // etcd stops, the nodes of `crashed_types` lose power, and then everything returns.

@@ -3,15 +3,16 @@
 namespace twinblk::storage {
 
 ClusterMember::ClusterMember(EventLoop& loop, Network& network, const ShardOptions& shard,
-                             bool requires_capabilities,
+                             bool requires_capabilities, DrivePositionStore& drive_positions,
                              std::function<proto::DeviceOrigin()> describe_device)
     : loop_(loop),
       shard_(shard),
       requires_capabilities_(requires_capabilities),
       rpc_client_(loop, network),
-      journal_(
-          loop, rpc_client_, shard,
-          {.keeps_replica = shard.shard_index == 0, .describe_device = std::move(describe_device)}),
+      journal_(loop, rpc_client_, shard,
+               {.keeps_replica = shard.shard_index == 0,
+                .describe_device = std::move(describe_device),
+                .drive_positions = &drive_positions}),
       manager_client_(loop, rpc_client_, shard.managers, &journal_),
       registration_(loop, manager_client_, shard),
       rpc_server_(std::in_place, loop) {

@@ -17,7 +17,8 @@ namespace twinblk::storage {
 class ClusterMember {
  public:
   ClusterMember(EventLoop& loop, Network& network, const ShardOptions& shard,
-                bool requires_capabilities, std::function<proto::DeviceOrigin()> describe_device);
+                bool requires_capabilities, DrivePositionStore& drive_positions,
+                std::function<proto::DeviceOrigin()> describe_device);
 
   RpcClient& get_rpc_client() { return rpc_client_; }
   ManagerClient& get_manager_client() { return manager_client_; }

@@ -82,6 +82,8 @@ class DeviceStore final : public DriveStore {
   const UnitIndex& get_index() const { return get_state().get_units(); }
   qos::DeviceScheduler& get_scheduler() { return scheduler_; }
   std::uint64_t get_available_bytes() const;
+  // True while a write waits for the full file system of a sparse file.
+  bool is_waiting_for_space() const { return waiting_device_.is_waiting(); }
   // Sets the identity, error, space and load.
   void fill_status(proto::DriveStatus& status);
   void fill_space(proto::DriveStatus& status) const;

@@ -1,5 +1,7 @@
 // etcd and every state directory are rolled back together, while the devices keep their contents.
 
+#include <ranges>
+
 #include "journal_loss_fixture.h"
 #include "support/checkers/targets/target_check.h"
 
@@ -29,6 +31,32 @@ class JointMetadataRollbackTest : public JournalLossFixture {
 
   bool is_restore_needed() {
     return simulator.run_until_ready(cluster->get_status())->is_restore_needed();
+  }
+
+  Status update_rate(std::uint64_t paid_iops, Duration timeout = kTimeout) {
+    auto request = make_request<admin::v1::UpdateVolumeRequest>("source");
+    request.set_paid_iops(paid_iops);
+    return simulator
+        .run_until_ready(cluster->call_manager(&Manager::update_volume, request, timeout))
+        .get_status();
+  }
+
+  std::vector<SimulatedDevice*> list_drives() {
+    std::vector<SimulatedDevice*> drives;
+    for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+      std::ranges::transform(node->devices, std::back_inserter(drives),
+                             [](const auto& device) { return device.get(); });
+    }
+    return drives;
+  }
+
+  void expect_refusal_and_lift(std::uint64_t paid_iops) {
+    ASSERT_TRUE(is_restore_needed());
+    EXPECT_EQ(restore_backup(), 1);
+    ASSERT_NO_FATAL_FAILURE(lift_refusal());
+    EXPECT_EQ(apply_command(&Manager::show_volume, "source").paid_iops(), paid_iops);
+    attach_volume("source", "host0");
+    EXPECT_EQ(read_blocks("source", {0, 256}), 1);
   }
 
   KeyValueList etcd_contents;
@@ -82,8 +110,7 @@ TEST_F(JointMetadataRollbackTest, DevicesShowItAlthoughEtcdIsEmpty) {
   etcd_contents = make_empty_etcd();
   roll_back_metadata();
   ASSERT_TRUE(is_restore_needed());
-  expect_at_least("refused_volume_count", restore_backup(), 2,
-                  ExpectedFailure{.regression_limit = 0});
+  EXPECT_EQ(restore_backup(), 2);
 }
 
 TEST_F(JointMetadataRollbackTest, NewerButOutdatedStateDirectoriesLiftNothing) {
@@ -100,8 +127,7 @@ TEST_F(JointMetadataRollbackTest, NewerButOutdatedStateDirectoriesLiftNothing) {
   ASSERT_EQ(restore_backup(), 1);
   absent_journals = newer_journals;
   restart_cluster([this] { exchange_journals(); });
-  expect_at_least("refused_volume_count", restore_backup(), 1,
-                  ExpectedFailure{.regression_limit = 0});
+  EXPECT_GE(restore_backup(), 1);
 }
 
 TEST_F(JointMetadataRollbackTest, DestagedWriteOfALaterAttachmentRefusesTheVolume) {
@@ -121,9 +147,17 @@ TEST_F(JointMetadataRollbackTest, DestagedWriteOfALaterAttachmentRefusesTheVolum
 TEST_F(JointMetadataRollbackTest, GrownVolumeIsRefusedUntilItHasItsSizeAgain) {
   start_cluster();
   copy_metadata();
+  // The drives then get no position for the growth.
+  for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+    cluster->crash_node(*node, CrashMode::kProcessKill);
+  }
   auto growth = make_request<admin::v1::UpdateVolumeRequest>("source");
   growth.set_size_bytes(32 * kMiB);
   require_success(run_command(&Manager::update_volume, growth).get_status());
+  restart_managers();
+  for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+    cluster->start_node(*node);
+  }
   const BlockRange added_range{16 * kMiB / kBlockSize, 8};
   write_blocks("source", added_range, 2);
   apply_command(&Manager::destage_volume, "source");
@@ -140,14 +174,150 @@ TEST_F(JointMetadataRollbackTest, GrownVolumeIsRefusedUntilItHasItsSizeAgain) {
 TEST_F(JointMetadataRollbackTest, CommandThatChangedNoDeviceIsKept) {
   start_cluster();
   copy_metadata();
-  auto request = make_request<admin::v1::UpdateVolumeRequest>("source");
-  request.set_paid_iops(2000);
-  require_success(run_command(&Manager::update_volume, request).get_status());
+  ASSERT_OK(update_rate(2000));
   roll_back_metadata();
-  const bool is_undone =
-      !is_restore_needed() && apply_command(&Manager::show_volume, "source").paid_iops() != 2000;
-  expect_at_most("undone_command_count", is_undone ? 1 : 0, 0,
-                 ExpectedFailure{.regression_limit = 1});
+  expect_refusal_and_lift(2000);
+}
+
+TEST_F(JointMetadataRollbackTest, OneDriveShowsIt) {
+  start_cluster();
+  copy_metadata();
+  for (SimulatedDevice* drive : list_drives() | std::views::drop(1)) {
+    drive->get_options().write_error_probability = 1;
+  }
+  ASSERT_OK(update_rate(2000));
+  for (SimulatedDevice* drive : list_drives()) {
+    drive->get_options().write_error_probability = 0;
+  }
+  roll_back_metadata();
+  ASSERT_TRUE(is_restore_needed());
+  EXPECT_EQ(restore_backup(), 1);
+}
+
+TEST_F(JointMetadataRollbackTest, RefusalOutlastsTheDrivesThatShowedIt) {
+  start_cluster();
+  copy_metadata();
+  const auto outdated_journals = absent_journals;
+  ASSERT_OK(update_rate(2000));
+  roll_back_metadata();
+  ASSERT_EQ(restore_backup(), 1);
+  absent_journals = outdated_journals;
+  restart_cluster([this] {
+    exchange_journals();
+    std::ranges::for_each(list_drives(), &SimulatedDevice::wipe_contents);
+  });
+  EXPECT_EQ(restore_backup(), 1);
+}
+
+TEST_F(JointMetadataRollbackTest, CommandThatOnlyItsHostConfirmedReachesTheDrivesLater) {
+  start_cluster();
+  copy_metadata();
+  for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+    cluster->crash_node(*node, CrashMode::kProcessKill);
+  }
+  ASSERT_OK(update_rate(2000));
+  for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+    cluster->start_node(*node);
+  }
+  simulator.run_for(3s);
+  roll_back_metadata();
+  expect_refusal_and_lift(2000);
+}
+
+// No drive can learn of the commands, and the host's log has no position.
+TEST_F(JointMetadataRollbackTest, CommandsDuringAnOutageOfTheStorageNodesAreKept) {
+  start_cluster();
+  copy_metadata();
+  for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+    cluster->crash_node(*node, CrashMode::kProcessKill);
+  }
+  ASSERT_OK(update_rate(2000));
+  roll_back_metadata();
+  const std::uint64_t paid_iops =
+      is_restore_needed() ? 2000 : apply_command(&Manager::show_volume, "source").paid_iops();
+  expect_at_least("paid_iops", static_cast<double>(paid_iops), 2000,
+                  ExpectedFailure{.regression_limit = 1000});
+}
+
+TEST_F(JointMetadataRollbackTest, LogShowsItIfTheDrivesHaveNoPosition) {
+  start_cluster();
+  copy_metadata();
+  std::map<SimulatedDevice*, SimulatedDevice::Snapshot> contents;
+  for (SimulatedDevice* drive : list_drives()) {
+    contents[drive] = drive->take_snapshot();
+  }
+  create_volume("lost");
+  attach_volume("lost", "host1");
+  cluster->set_units_reachable(cluster->get_node("host1"), false);
+  write_blocks("lost", {0, 8}, 2);
+  restart_cluster([&] {
+    erase_etcd();
+    exchange_journals();
+    for (auto& [drive, snapshot] : contents) {
+      drive->restore_snapshot(std::move(snapshot));
+    }
+  });
+  EXPECT_EQ(restore_backup(), 1);
+}
+
+TEST_F(JointMetadataRollbackTest, RollbackPastARestoreIsDetected) {
+  start_cluster();
+  copy_metadata();
+  ASSERT_EQ(restore_backup(), 0);
+  roll_back_metadata();
+  ASSERT_TRUE(is_restore_needed());
+  restore_backup();
+  EXPECT_EQ(generation, 2U);
+}
+
+TEST_F(JointMetadataRollbackTest, EmptiedEtcdIsNoNewClusterWithoutTheStateDirectories) {
+  start_cluster();
+  restart_cluster([this] {
+    erase_etcd();
+    exchange_journals();
+  });
+  EXPECT_TRUE(is_restore_needed());
+  EXPECT_EQ(
+      run_command(&Manager::list_volumes, admin::v1::ListVolumesRequest()).get_status().get_code(),
+      ErrorCode::kRefused);
+}
+
+TEST_F(JointMetadataRollbackTest, RolledBackStateDirectoriesAloneRefuseNothing) {
+  start_cluster();
+  copy_metadata();
+  ASSERT_OK(update_rate(2000));
+  restart_cluster([this] { exchange_journals(); });
+  EXPECT_FALSE(is_restore_needed());
+  EXPECT_EQ(restore_backup(), 0);
+  EXPECT_EQ(apply_command(&Manager::show_volume, "source").paid_iops(), 2000U);
+}
+
+TEST_F(JointMetadataRollbackTest, UnconfirmedCommandInALostStateDirectoryRefusesNothing) {
+  start_cluster();
+  apply_command(&Manager::detach_volume, "source");
+  simulator.run_for(5s);
+  for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage) | std::views::drop(1)) {
+    cluster->crash_node(*node, CrashMode::kProcessKill);
+  }
+  ASSERT_EQ(update_rate(2000, 500ms).get_code(), ErrorCode::kTimeout);
+  kill_managers();
+  restart_cluster([this] {
+    erase_etcd();
+    cluster->get_node("storage0").journals[0].clear();
+  });
+  EXPECT_EQ(restore_backup(), 0);
+}
+
+TEST_F(JointMetadataRollbackTest, CommandWaitsForHungDrivesButNotForFailedOnes) {
+  start_cluster();
+  for (SimulatedDevice* drive : list_drives()) {
+    drive->get_options().hang_end_time = simulator.get_elapsed_time() + 8s;
+  }
+  EXPECT_EQ(update_rate(2000, 5s).get_code(), ErrorCode::kTimeout);
+  for (SimulatedDevice* drive : list_drives()) {
+    drive->get_options().write_error_probability = 1;
+  }
+  ASSERT_OK(update_rate(3000));
 }
 
 }  // namespace
