@@ -12,9 +12,14 @@ beyond the recorded size. The legacy layer of such a volume reaches to its last 
 Growing the source's record was rejected, because a lift keeps the larger size. Unwritten blocks at the real end remained
 unknown, and a file system that had grown would not mount. So each commit of the guest's writes now stores the size in the root.
 
-**Open, with a fix left to try.** A growth after the last commit reaches no root, so the copy lacks it. `volume update --size` could commit
-the size before it returns, which would make it wait for the root's drives. I first called this impossible, and a second reader (a model) refuted that.
-`RefusalLimitsTest.SalvagedCopyHasTheGrowthAfterTheLastCommit` is the expected failure.
+A growth after the last commit reached no root, so the copy lacked it. I first called a fix impossible, and a second reader (a model) refuted that.
+`volume update --size` now has the lease holder commit the size before it returns. It does so only once a write quorum has the record, since a root that
+is larger than its record refuses the volume. `RefusalLimitsTest.SalvagedCopyHasTheGrowth*` show it.
+
+**Cost.** A growth waits for a host and the root's drives, and a detached volume gets a root lease for it.
+
+**What remains.** While the metadata replicas are down, the volume's host confirms a growth alone, and the root gets it with the next destage. A copy lacks it
+if that host's state directory is lost with etcd and the replicas before any write. A lease holder of release 4020294 ignores the size.
 
 **Test.** `JournalLossTest.SalvageIncludesTheBlocksBeyondTheSizeInTheBackup`. The legacy layer's part has no test, since
 no archived volume grew after its backup.

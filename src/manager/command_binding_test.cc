@@ -294,6 +294,10 @@ TEST_F(ManagerTest, UpdateDuringMigrationReachesTheDestination) {
   migration.set_host("host2");
   // The fake host lacks the method that follows the commit.
   std::ignore = wait_for(get_manager().migrate_volume(migration, kTestTimeout));
+  for (const auto& [index, host] : hosts) {
+    host->add_method<proto::ChangeRootRequest, proto::ChangeRootResponse>(
+        [](auto&) { return proto::ChangeRootResponse(); });
+  }
   auto update = make_named_request<api::UpdateVolumeRequest>("volume");
   update.set_size_bytes(8 * kGiB);
   ASSERT_TRUE(wait_for(get_manager().update_volume(update, kTestTimeout)).is_ok());

@@ -29,6 +29,7 @@ void add_changes(CommitRecord& record, const VolumeContext& context, const proto
   // Only the root holds keys, so that a rotation or a tombstone removes their old wrappings.
   record.changes.clear_own_key();
   record.changes.clear_stored_keys();
+  record.changes.clear_size_bytes();
   // A later program must not replay a change that this one has ignored.
   record.changes.DiscardUnknownFields();
 }
@@ -155,6 +156,7 @@ Future<Result<CommitState>> commit_root_changes(VolumeContext& context,
   const Semaphore::Permit permit = co_await context.commit_mutex.acquire();
   CO_RETURN_IF_ERROR(context.failure);
   proto::Root root = context.root;
+  root.set_size_bytes(std::max(root.size_bytes(), changes.size_bytes()));
   const Result<CatalogPointer> catalog = prepare_changes(context, changes, root);
   CO_RETURN_IF_ERROR(catalog);
   Status status;

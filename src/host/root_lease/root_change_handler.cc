@@ -58,6 +58,10 @@ Future<Result<proto::ChangeRootResponse>> handle_root_change(EventLoop& loop, st
                                "a concurrent command has replaced the new key of volume {}",
                                record.name());
         }
+        // The last request of a batch sets the size, so it must have the largest.
+        if (request.changes().size_bytes() != 0) {
+          request.mutable_changes()->set_size_bytes(record.size_bytes());
+        }
         catalog = (*root_session)->change_root(request.changes());
         submitted_epoch = epoch;
       }

@@ -15,6 +15,7 @@
 #include "manager/status/manager_visibility.h"
 #include "manager/time_format.h"
 #include "manager/volumes/attachment.h"
+#include "manager/volumes/size_commit.h"
 #include "manager/volumes/unreadable_ranges.h"
 #include "manager/volumes/volume_deletion.h"
 #include "manager/volumes/volume_labels.h"
@@ -525,6 +526,10 @@ Future<Result<admin::v1::Volume>> try_update_volume(Operation& operation,
   // Also without a change, because the call that made it may have ended before this step.
   for (const std::string& host : hosts) {
     co_await deliver_change(operation, view, host);
+  }
+  if (request.has_size_bytes()) {
+    const Status status = co_await commit_size_to_root(operation, record);
+    CO_RETURN_IF_ERROR(status);
   }
   co_return describe_volume(volume->name, record);
 }

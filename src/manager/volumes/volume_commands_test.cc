@@ -2,6 +2,7 @@
 
 #include "manager/test_fixture.h"
 #include "proto/mirror.pb.h"
+#include "proto/root_lease.pb.h"
 #include "support/cluster/simulated_key_source.h"
 
 namespace twinblk {
@@ -182,6 +183,10 @@ TEST_F(VolumeCommandsTest, DestageFollowsTheLease) {
 }
 
 TEST_F(VolumeCommandsTest, UpdateGrowsVolumeAndNeverShrinksIt) {
+  for (const auto& [index, host] : hosts) {
+    host->add_method<proto::ChangeRootRequest, proto::ChangeRootResponse>(
+        [](auto&) { return proto::ChangeRootResponse(); });
+  }
   create_volume("a");
   auto request = make_named_request<api::UpdateVolumeRequest>("a");
   const auto update = [&] { return wait_for(get_manager().update_volume(request, kTestTimeout)); };

@@ -182,8 +182,11 @@ TEST_F(MigrationTest, HostThatMissedGrowthRejectsNoRequestForTheNewRange) {
   start_prepared();
   set_managers_reachable(*owner, false);
   admin::v1::UpdateVolumeRequest update;
+  update.set_name(kVolumeName);
   update.set_size_bytes(2 * volume_size_bytes);
-  ASSERT_TRUE(run_command(&Manager::update_volume, update).is_ok());
+  // The growth takes effect, and the command waits for the owner to store it in the root.
+  auto growth = cluster->call_manager(&Manager::update_volume, update, kTimeout);
+  simulator->run_for(1500ms);
   BlockVolume& source_volume = get_guest(*owner).get_volume();
   const Future<> refreshed = source_volume.refresh_size();
   auto forwarded_read = get_guest(*destination).read_block(volume_size_bytes / kBlockSize);
@@ -195,6 +198,7 @@ TEST_F(MigrationTest, HostThatMissedGrowthRejectsNoRequestForTheNewRange) {
   ASSERT_TRUE(run_operation(std::move(forwarded_read)).is_ok());
   ASSERT_TRUE(simulator->run_until([&] { return refreshed.is_ready(); }, kTimeout));
   EXPECT_EQ(source_volume.get_size_bytes(), update.size_bytes());
+  EXPECT_TRUE(run_operation(std::move(growth)).is_ok());
 }
 
 TEST_F(MigrationTest, RequestBeyondTheSizeOfBothHostsNeedsNoManager) {

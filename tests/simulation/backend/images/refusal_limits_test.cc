@@ -1,7 +1,6 @@
 // Commands that a refusal from an old backup lacks, and that it or its lift must not undo.
 
 #include "journal_loss_fixture.h"
-#include "support/checkers/targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -183,8 +182,17 @@ TEST_F(RefusalLimitsTest, SalvagedCopyHasTheGrowthAfterTheLastCommit) {
   take_backup();
   grow_source();
   ASSERT_NO_FATAL_FAILURE(refuse_volumes());
-  expect_at_least("size_mib", static_cast<double>(salvage_source().size_bytes()) / kMiB, 64,
-                  ExpectedFailure{.regression_limit = 16});
+  EXPECT_EQ(salvage_source().size_bytes(), 64 * kMiB);
+}
+
+TEST_F(RefusalLimitsTest, SalvagedCopyHasTheGrowthOfADetachedVolume) {
+  start_cluster();
+  apply_command(&Manager::detach_volume, "source");
+  simulator.run_for(10s);
+  take_backup();
+  grow_source();
+  ASSERT_NO_FATAL_FAILURE(refuse_volumes());
+  EXPECT_EQ(salvage_source().size_bytes(), 64 * kMiB);
 }
 
 }  // namespace
