@@ -8,3 +8,6 @@ The documents had this limit. It has no script.
 `device_error`, because the log's copies on that device still work.
 
 **Test.** `SlowCacheDeviceTest.HungReadOfTheReadCacheDegradesTheHealth`.
+
+**Writes.** An independent tester (a model) of the core found that the fix omitted them, with `hung_read_cache_write_leaves_health_ok.py`. They count now.
+`HungWriteOfTheReadCacheIsReportedUntilItEnds` failed before, and the script passes.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 
+#include "manager/status/manager_visibility.h"
 #include "manager/volumes/volume_catalog.h"
 
 namespace twinblk {
@@ -161,6 +162,17 @@ Future<Status> Operation::confirm_allocation() {
   pending_step = "fewer than half of the storage nodes that replicate the metadata have answered";
   return context.has_metadata_replicas ? context.replicas.confirm_history()
                                        : Future<Status>::make_ready();
+}
+
+Future<Status> Operation::wait_for_partial_view() {
+  constexpr Duration kCheckInterval = std::chrono::seconds(2);
+  while (true) {
+    co_await context.loop.sleep_for(kCheckInterval);
+    std::set<std::uint64_t> volume_ids = other_volume_ids;
+    volume_ids.insert(volume_id.value_or(0));
+    const Status status = co_await verify_command_visibility(context, std::move(volume_ids));
+    CO_RETURN_IF_ERROR(status);
+  }
 }
 
 Status Operation::make_timeout_error(Duration timeout) const {

@@ -66,6 +66,9 @@ class Operation {
   Future<Status> confirm_answer();
   // Call it before a write to the backend under a new id; see ReplicaQuorum::confirm_history().
   Future<Status> confirm_allocation();
+  // Returns kUnavailable once another manager reaches nodes that the command needs and this one
+  // does not reach. The client then repeats the command there.
+  Future<Status> wait_for_partial_view();
   Status make_timeout_error(Duration timeout) const;
 
   AdminServices& services;
@@ -76,6 +79,8 @@ class Operation {
   std::string pending_step = "etcd has not answered";
   // The volume that the name denoted at first, so that a retry never acts on a successor.
   std::optional<std::uint64_t> volume_id;
+  // Other volumes whose lease holders the command waits for.
+  std::set<std::uint64_t> other_volume_ids;
   // The attachment generation that the command found at first.
   std::optional<std::uint64_t> replaceable_generation;
   std::optional<std::uint64_t> migration_id;  // The migration that the command acts on.
@@ -159,9 +164,11 @@ Future<Result<Response>> run_operation(AdminServices& services, Attempt<Request,
   }
   Future<> timer = services.context.loop.sleep_for(timeout);
   Future<Result<Response>> result = repeat_attempt(operation, attempt, request);
-  co_await wait_for_any(result, timer);
+  Future<Status> partial_view = operation.wait_for_partial_view();
+  co_await wait_for_any(result, timer, partial_view);
   if (!result.is_ready()) {
-    co_return operation.make_timeout_error(timeout);
+    co_return partial_view.is_ready() ? partial_view.take_value()
+                                      : operation.make_timeout_error(timeout);
   }
   co_return result.take_value();
 }

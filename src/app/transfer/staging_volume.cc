@@ -82,6 +82,21 @@ Status require_unused_name(TransferSession& session, const std::string& name) {
   return status.get_code() == ErrorCode::kNotFound ? Status() : status;
 }
 
+// A resumed attempt would skip the blocks that the storage nodes have lost since.
+Status delete_damaged_attempt(TransferSession& session, const std::string& name) {
+  api::CheckVolumeRequest request;
+  request.set_name(name);
+  const auto check = session.call_manager<api::VolumeCheck>(request);
+  const bool is_damaged = check.is_ok() ? check->lost_stripe_count() + check->lost_block_count() +
+                                                  check->lost_map_page_count() >
+                                              0
+                                        : check.get_status().get_code() == ErrorCode::kCorruption;
+  if (is_damaged) {
+    return delete_volume(session, name);
+  }
+  return check.get_status().get_code() == ErrorCode::kNotFound ? Status() : check.get_status();
+}
+
 Status fill_and_publish(TransferSession& session, const StagingOptions& options,
                         const api::Volume& staging,
                         const std::function<Status(TransferClient&)>& write_contents) {
@@ -113,6 +128,9 @@ Status create_filled_volume(TransferSession& session, const StagingOptions& opti
                   creation.paid_iops());
   const Result<std::string> name = replace_other_attempts(session, prefix, attempt_key);
   RETURN_IF_ERROR(name);
+  if (options.resume_key) {
+    RETURN_IF_ERROR(delete_damaged_attempt(session, *name));
+  }
   creation.set_name(*name);
   const auto staging = session.call_manager<api::Volume>(creation);
   RETURN_IF_ERROR(staging);

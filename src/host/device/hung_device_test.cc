@@ -63,6 +63,19 @@ TEST_F(HungDeviceTest, TimedOutAndCancelledReadsStayWithinTheLimit) {
   EXPECT_EQ(hung_device.outstanding_bytes, kMiB);
 }
 
+TEST_F(HungDeviceTest, HungWriteOfTheReadCacheIsReportedUntilItEnds) {
+  SimulatedDevice slow_device(loop, kMiB);
+  slow_device.get_options() = {.min_latency = 30s, .max_latency = 30s};
+  ReadTimeoutDevice device(loop, slow_device);
+  const Future<Status> write =
+      device.write(0, {Buffer::allocate(kBlockSize)}, Durability::kVolatile);
+  simulator.run_for(15s);
+  EXPECT_FALSE(device.get_hang_status().is_ok());
+  simulator.run_for(20s);
+  EXPECT_TRUE(write.is_ready());
+  EXPECT_TRUE(device.get_hang_status().is_ok());
+}
+
 TEST_F(HungDeviceTest, CommitMarksStayWithinTheLimitAndTheLastOneBecomesDurable) {
   constexpr std::uint64_t kMarkCount = 200'000;
   SimulatedDevice device(loop, 256 * kMiB);

@@ -1,5 +1,7 @@
 #include "host/device/read_timeout_device.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/probe.h"
 
 namespace twinblk {
@@ -15,13 +17,20 @@ Status ReadTimeoutDevice::get_hang_status() const {
   if (start_times_.empty() || loop_.get_time() < *start_times_.begin() + kHangTimeout) {
     return {};
   }
-  return make_error(ErrorCode::kTimeout, "a read of the read cache has waited for duration_s={}",
+  return make_error(ErrorCode::kTimeout, "a request of the read cache has waited for duration_s={}",
                     (loop_.get_time() - *start_times_.begin()) / std::chrono::seconds(1));
 }
 
 Future<Result<Buffer>> ReadTimeoutDevice::read(std::uint64_t offset, std::uint64_t size_bytes) {
   Future<Result<Buffer>> result = read_within_limit(offset, size_bytes);
   return result.is_ready() ? std::move(result) : wait_for_read(std::move(result));
+}
+
+Future<Status> ReadTimeoutDevice::write(std::uint64_t offset, BufferList data,
+                                        Durability durability) {
+  const auto start_time = start_times_.insert(start_times_.end(), loop_.get_time());
+  const absl::Cleanup erase_start_time = [&] { start_times_.erase(start_time); };
+  co_return co_await device_.write(offset, std::move(data), durability);
 }
 
 Future<Result<Buffer>> ReadTimeoutDevice::read_within_limit(std::uint64_t offset,

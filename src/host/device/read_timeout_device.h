@@ -18,12 +18,10 @@ class ReadTimeoutDevice final : public Device {
 
   std::uint64_t get_size_bytes() const override { return device_.get_size_bytes(); }
   Future<Result<Buffer>> read(std::uint64_t offset, std::uint64_t size_bytes) override;
-  Future<Status> write(std::uint64_t offset, BufferList data, Durability durability) override {
-    return device_.write(offset, std::move(data), durability);
-  }
+  Future<Status> write(std::uint64_t offset, BufferList data, Durability durability) override;
   Future<Status> sync() override { return device_.sync(); }
 
-  // An error while the device has not completed a read that began long ago.
+  // An error while the device has not completed a read or write that began long ago.
   Status get_hang_status() const;
 
  private:
@@ -43,7 +41,7 @@ class ReadTimeoutDevice final : public Device {
   // A read counts until the device completes it, since its buffer stays allocated until then.
   Semaphore in_flight_bytes_{kMaxInFlightBytes};
   TimePoint bypass_end_time_ = TimePoint::min();
-  std::multiset<TimePoint> start_times_;  // Of the reads in progress.
+  std::multiset<TimePoint> start_times_;  // Of the reads and writes in progress.
   TaskSet reads_;
 };
 

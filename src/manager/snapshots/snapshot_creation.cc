@@ -177,6 +177,7 @@ class CreationAttempt {
       member.snapshot.set_command_id(operation.get_command_id());
       if (member.writer) {
         writable_members_.push_back(&member);
+        operation.other_volume_ids.insert(member.volume.id());
       }
     }
   }

@@ -17,6 +17,7 @@ constexpr Duration kBriefPingTimeout = std::chrono::milliseconds(500);
 constexpr Duration kProbeTimeout = std::chrono::milliseconds(1500);
 constexpr std::size_t kMaxProbedShardCount = 256;
 constexpr std::size_t kSampleSizePerRole = 32;
+constexpr std::size_t kCommandSampleSize = 7;
 
 using PingResults = std::map<ShardId, Status>;
 
@@ -196,6 +197,38 @@ Future<Status> verify_visibility(ManagerContext& context, std::set<ShardId> sile
   const PingResults storage_nodes = co_await storage_pings;
   const std::string cause = describe_isolation(hosts, storage_nodes, lacks_other_managers);
   co_return cause.empty() ? Status() : make_visibility_error(context, cause);
+}
+
+Future<Status> verify_command_visibility(ManagerContext& context,
+                                         std::set<std::uint64_t> volume_ids) {
+  const MetadataCache& cache = context.cache;
+  if (list_first_shards(cache, proto::NODE_ROLE_MANAGER).size() < 2) {
+    co_return Status();
+  }
+  std::set<ShardId> holders;
+  for (const std::uint64_t volume_id : volume_ids) {
+    const proto::VolumeRecord* volume = cache.find_volume(volume_id);
+    if (const proto::NodeRecord* holder =
+            volume != nullptr ? cache.find_node(volume->lease().host()) : nullptr) {
+      holders.insert({holder->name(), get_shard_index(*holder, *volume)});
+    }
+  }
+  Future<PingResults> holder_pings = ping_shards(context, std::move(holders));
+  const PingResults storage_nodes = co_await ping_shards(
+      context,
+      select_sample(list_first_shards(cache, proto::NODE_ROLE_STORAGE), kCommandSampleSize));
+  PingResults results = co_await holder_pings;
+  // A command tolerates a minority, and each manager may lack some link.
+  if (2 * count_results(storage_nodes, ErrorCode::kOk) <= storage_nodes.size()) {
+    results.insert(storage_nodes.begin(), storage_nodes.end());
+  }
+  std::set<ShardId> silent_shards;
+  for (const auto& [shard, status] : results) {
+    if (!status.is_ok()) {
+      silent_shards.insert(shard);
+    }
+  }
+  co_return co_await verify_visibility(context, {}, std::move(silent_shards));
 }
 
 void register_visibility_method(ManagerContext& context, RpcServer& server) {

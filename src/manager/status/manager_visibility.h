@@ -16,6 +16,10 @@ namespace twinblk {
 // It takes up to about 2 s, and no time for empty sets.
 Future<Status> verify_visibility(ManagerContext& context, std::set<ShardId> silent_shards,
                                  std::set<ShardId> other_shards = {});
+// Fails with kUnavailable if only another manager reaches a volume's lease holder, or if this one
+// reaches at most half of the storage nodes and another one reaches more.
+Future<Status> verify_command_visibility(ManagerContext& context,
+                                         std::set<std::uint64_t> volume_ids);
 std::set<ShardId> list_silent_shards(const FleetSurvey& survey);
 
 // Answers the other managers' calls of verify_visibility(). `context` outlives `server`.

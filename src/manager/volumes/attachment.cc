@@ -7,6 +7,7 @@
 #include "base/probe.h"
 #include "manager/keys/root_keys.h"
 #include "manager/nodes/host_capacity.h"
+#include "manager/status/manager_visibility.h"
 #include "manager/volumes/volume_catalog.h"
 #include "manager/volumes/volume_host_call.h"
 #include "manager/volumes/volume_roots.h"
@@ -105,8 +106,9 @@ std::uint32_t choose_shard_key(const MetadataCache& cache, const proto::NodeReco
 }
 
 // Assigns the shard key of a volume that no host has known.
-Future<Result<proto::NodeRecord>> read_usable_host(ManagerContext& context, std::string name,
+Future<Result<proto::NodeRecord>> read_usable_host(Operation& operation, std::string name,
                                                    proto::VolumeRecord& volume) {
+  ManagerContext& context = operation.context;
   Result<proto::NodeRecord> node =
       co_await context.records.read_record<proto::NodeRecord>(make_node_key(name));
   CO_RETURN_IF_ERROR(node);
@@ -125,6 +127,10 @@ Future<Result<proto::NodeRecord>> read_usable_host(ManagerContext& context, std:
   const Endpoint endpoint = get_volume_endpoint(*node, volume);
   const Result<proto::EmptyResponse> ping = co_await context.ping_shard(endpoint, kPingTimeout);
   if (!ping.is_ok()) {
+    const std::set<ShardId> shards{{name, get_shard_index(*node, volume)}};
+    const Status visibility = co_await verify_visibility(context, {}, shards);
+    operation.needs_other_manager = !visibility.is_ok();
+    CO_RETURN_IF_ERROR(visibility);
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "host {} is unreachable ({}); start it or choose another host", name,
                          ping.get_status());
@@ -222,7 +228,7 @@ Future<Result<Transaction>> admit_host(Operation& operation, proto::VolumeView& 
                                        std::string name, bool is_forced) {
   operation.pending_step = fmt::format("host {} has not answered", name);
   const Result<proto::NodeRecord> host =
-      co_await read_usable_host(operation.context, name, *view.mutable_volume());
+      co_await read_usable_host(operation, name, *view.mutable_volume());
   CO_RETURN_IF_ERROR(host);
   Result<Transaction> transaction =
       reserve_host_capacity(operation.context.cache, *host, view.volume());

@@ -1,5 +1,6 @@
 """`twinblk backup` on real clusters, with a directory and with an S3 server."""
 
+import contextlib
 import http.client
 import http.server
 import os
@@ -250,8 +251,21 @@ def test_killed_backup_resumes_through_s3_errors_and_paged_listings(
     assert "SignatureDoesNotMatch" in repository.get_error("list")
 
 
+def erase_encrypted_blocks(cluster: LocalCluster) -> None:
+    """Only ciphertext has nearly all byte values."""
+    for node in cluster.get_nodes("storage").values():
+        for path in filter(Path.is_file, Path(node["data_directory"]).rglob("*")):
+            # SEEK_DATA fails after the last data.
+            with path.open("r+b", buffering=0) as file, contextlib.suppress(OSError):
+                while True:
+                    offset = file.seek(file.tell(), os.SEEK_DATA)
+                    if len(set(file.read(4 * KIB))) > 250:
+                        os.pwrite(file.fileno(), bytes(4 * KIB), offset)
+
+
+@pytest.mark.parametrize("is_stored_part_lost", [False, True])
 def test_restore_survives_its_host_and_resumes_after_a_kill(
-    cluster: LocalCluster, scratch_directory: Path
+    cluster: LocalCluster, scratch_directory: Path, is_stored_part_lost: bool
 ) -> None:
     repository = Repository(cluster, scratch_directory)
     volume = cluster.create_volume(24 * GIB, "vm").attach()
@@ -300,7 +314,14 @@ def test_restore_survives_its_host_and_resumes_after_a_kill(
     cluster.run("volume", "show", "vm-a", expected_exit_code=1)
     cluster.start_node(host)
 
-    assert 0 < repository.verify_restore("vm@a", blocks[0])["copied_bytes"] < 24 * 4 * KIB
+    if is_stored_part_lost:
+        staging = Volume(cluster, cluster.run_json("volume", "list")[0]["name"])
+        staging.destage()
+        staging.detach()
+        erase_encrypted_blocks(cluster)
+
+    copied_bytes = repository.verify_restore("vm@a", blocks[0])["copied_bytes"]
+    assert copied_bytes == 24 * 4 * KIB if is_stored_part_lost else 0 < copied_bytes < 24 * 4 * KIB
     uri = Volume(cluster, "vm-a").attach("host1").nbd_uri
     for index, block in enumerate(blocks):
         verify_bytes(uri, block, index * GIB)

@@ -93,6 +93,40 @@ TEST_F(ManagerVisibilityTest, AnotherManagerShowsThatBothHostsOfAVolumeRun) {
   expect_no_false_refusal();
 }
 
+// A client repeats a command on another manager only after kUnavailable.
+TEST_F(ManagerVisibilityTest, CommandsLeaveAManagerThatIsCutOffFromTheirNodes) {
+  start_scenario();
+  const auto get_code = [&](auto command) {
+    return simulator->run_until_ready(std::move(command)).get_status().get_code();
+  };
+  api::CreateVolumeRequest creation;
+  creation.set_name("new");
+  creation.set_size_bytes(kMiB);
+  creation.set_paid_iops(100);
+  set_links_blocked(cluster->list_nodes(NodeType::kStorage), true);
+  EXPECT_EQ(get_code(get_manager().create_volume(creation, 20s)), ErrorCode::kUnavailable);
+  EXPECT_EQ(get_code(get_manager("manager1").create_volume(creation, 20s)), ErrorCode::kOk);
+
+  set_links_blocked(cluster->list_nodes(), false);
+  set_links_blocked({owner}, true);
+  api::AttachVolumeRequest attachment;
+  attachment.set_name("new");
+  attachment.set_host(owner->name);
+  api::DestageVolumeRequest destage;
+  destage.set_name("volume0");
+  api::CreateSnapshotsRequest snapshot;
+  snapshot.add_names("volume0@a");
+  EXPECT_EQ(get_code(get_manager().attach_volume(attachment, 20s)), ErrorCode::kUnavailable);
+  EXPECT_EQ(get_code(get_manager().destage_volume(destage, 20s)), ErrorCode::kUnavailable);
+  EXPECT_EQ(get_code(get_manager().create_snapshots(snapshot, 20s)), ErrorCode::kUnavailable);
+  EXPECT_EQ(get_code(get_manager("manager1").create_snapshots(snapshot, 20s)), ErrorCode::kOk);
+
+  // No other manager would do better for a node that is down.
+  cluster->get_fabric().set_isolated(owner->name, true);
+  EXPECT_EQ(get_code(get_manager().attach_volume(attachment, 20s)), ErrorCode::kFailedPrecondition);
+  cluster->get_fabric().set_isolated(owner->name, false);
+}
+
 TEST_F(ManagerVisibilityTest, ManagerThatIsCutOffFromOneHostDoesNotBlameIt) {
   start_scenario();
   set_links_blocked({mirror}, true);
