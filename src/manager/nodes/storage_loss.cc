@@ -59,6 +59,12 @@ Future<Result<admin::v1::AbandonStorageResponse>> try_abandon_storage(
           ErrorCode::kNotFound,
           "no storage node named {} is registered; `twinblk status` lists the nodes", name);
     }
+    if (context.store.get_membership().is_refused_member(name, context.loop.get_time())) {
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "storage node {} is running, and its drives may be intact, but the "
+                           "managers refuse it; follow its warning in `twinblk status` first",
+                           name);
+    }
     loss.destroyed_nodes.insert(name);
   }
   const Result<proto::ClusterRecord> cluster =

@@ -403,14 +403,15 @@ Future<Status> GuardedStore::compare_position(MetadataHistory history,
   }
   const std::string witness_name = node_name.value_or(kManagerWitnessName);
   if (position.generation() < generation.generation()) {
-    const Status error =
-        make_error(ErrorCode::kRefused,
-                   "{} did not report to the restore of generation={} and may have seen metadata "
-                   "that it lacks; {}",
-                   witness_name, generation.generation(),
-                   generation.is_unverified()
-                       ? "start the other absent nodes, and repeat `twinblk metadata restore`"
-                       : "empty the node's device and state directory");
+    const Status error = make_error(
+        ErrorCode::kRefused,
+        "{} did not report to the restore of generation={} and may have seen metadata "
+        "that it lacks; {}",
+        witness_name, generation.generation(),
+        generation.is_unverified()
+            ? "start the other absent nodes, and repeat `twinblk metadata restore`"
+            : "if it did report and only its state directory is outdated, return the current one "
+              "or empty it, and keep its device. If it was declared lost, empty its device too");
     co_return node_name ? membership_.refuse_member(*node_name, error, loop_.get_time()) : error;
   }
   if (node_name) {

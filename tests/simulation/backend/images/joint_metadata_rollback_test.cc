@@ -292,6 +292,35 @@ TEST_F(JointMetadataRollbackTest, RolledBackStateDirectoriesAloneRefuseNothing) 
   EXPECT_EQ(apply_command(&Manager::show_volume, "source").paid_iops(), 2000U);
 }
 
+TEST_F(JointMetadataRollbackTest, DrivesOfNodesWithFormerStateDirectoriesAreNotAbandoned) {
+  start_cluster();
+  apply_command(&Manager::destage_volume, "source");
+  take_backup();
+  ASSERT_OK(update_rate(2000));
+  ASSERT_NO_FATAL_FAILURE(refuse_volumes());
+  restore_request.set_abandon_refusals(true);
+  restore_backup();
+  restart_cluster([this] { exchange_journals(); });
+  simulator.run_for(20s);
+  EXPECT_THAT(simulator.run_until_ready(cluster->get_status())->warnings(),
+              testing::Contains(testing::HasSubstr("keep its device")));
+  admin::v1::AbandonStorageRequest request;
+  request.set_accept_data_loss(true);
+  for (const SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+    request.add_node_names(node->name);
+  }
+  EXPECT_EQ(run_command(&Manager::abandon_storage, request).get_status().get_code(),
+            ErrorCode::kFailedPrecondition);
+
+  absent_journals.clear();
+  restart_cluster([this] { exchange_journals(); });
+  auto salvage = make_request<admin::v1::SalvageVolumeRequest>("source");
+  salvage.set_target_name("copy");
+  ASSERT_OK(get_status(run_command(&Manager::salvage_volume, salvage)));
+  attach_volume("copy", "host1");
+  EXPECT_EQ(read_blocks("copy", {0, 256}), 1);
+}
+
 TEST_F(JointMetadataRollbackTest, UnconfirmedCommandInALostStateDirectoryRefusesNothing) {
   start_cluster();
   apply_command(&Manager::detach_volume, "source");
