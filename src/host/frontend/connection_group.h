@@ -3,6 +3,7 @@
 #include "base/future.h"
 #include "base/synchronization.h"
 #include "host/frontend/block_volume.h"
+#include "host/frontend/overwrite_tracker.h"
 #include "io/file_descriptor.h"
 
 namespace twinblk {
@@ -40,6 +41,8 @@ class ConnectionGroup {
   bool may_access_range(ByteRange range, const Connection* requester);
   bool has_started_request() const { return has_started_request_; }
 
+  OverwriteTracker& get_overwrites() { return overwrites_; }
+
   Future<> wait_for_progress() { return progress_.wait(); }
   void notify_progress() { progress_.notify_all(); }
 
@@ -53,6 +56,7 @@ class ConnectionGroup {
   bool has_unwatched_connection_ = false;
   bool has_started_request_ = false;
   Condition progress_;
+  OverwriteTracker overwrites_;
 };
 
 }  // namespace twinblk

@@ -238,10 +238,11 @@ Future<Status> Server::run_session(Connection& connection) {
                          volume_.get_dirty_bitmap_name()});
   const Result<SessionOptions> options = co_await handshake;
   CO_RETURN_IF_ERROR(options);
-  connection.handler.emplace(*connection.stream, volume_, export_name_, *options, [this] {
-    budget_stall_duration_ = {};
-    group_->notify_progress();
-  });
+  connection.handler.emplace(*connection.stream, volume_, group_->get_overwrites(), export_name_,
+                             *options, [this] {
+                               budget_stall_duration_ = {};
+                               group_->notify_progress();
+                             });
   co_await drain_earlier_connections(connection);
   // They belong to the receiver, so I11 treats them like unread requests.
   DeferredRequests deferred;

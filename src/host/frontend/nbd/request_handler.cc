@@ -152,8 +152,10 @@ RequestHandler::~RequestHandler() {
 RequestHandler::Modification::Modification(RequestHandler& owner, Request&& submitted)
     : handler(owner),
       request(std::move(submitted)),
-      result(owner.volume_.modify_range({request.header.offset, request.header.length},
-                                        std::move(request.data), make_submitter_id(&owner))) {}
+      result(owner.overwrites_.track_modification(
+          {request.header.offset, request.header.length},
+          owner.volume_.modify_range({request.header.offset, request.header.length},
+                                     std::move(request.data), make_submitter_id(&owner)))) {}
 
 void RequestHandler::Modification::resume() { handler.finish_modification(*this); }
 

@@ -10,6 +10,7 @@
 #include "host/frontend/block_volume.h"
 #include "host/frontend/nbd/handshake.h"
 #include "host/frontend/nbd/protocol.h"
+#include "host/frontend/overwrite_tracker.h"
 #include "io/net/network.h"
 
 namespace twinblk::nbd {
@@ -45,10 +46,12 @@ struct MetaContext {
 class RequestHandler {
  public:
   // The arguments must outlive the handler.
-  RequestHandler(Stream& stream, BlockVolume& volume, const std::string& export_name,
-                 SessionOptions options, std::function<void()> on_modification_end)
+  RequestHandler(Stream& stream, BlockVolume& volume, OverwriteTracker& overwrites,
+                 const std::string& export_name, SessionOptions options,
+                 std::function<void()> on_modification_end)
       : stream_(stream),
         volume_(volume),
+        overwrites_(overwrites),
         export_name_(export_name),
         options_(options),
         on_modification_end_(std::move(on_modification_end)) {}
@@ -110,6 +113,7 @@ class RequestHandler {
 
   Stream& stream_;
   BlockVolume& volume_;
+  OverwriteTracker& overwrites_;
   const std::string& export_name_;
   const SessionOptions options_;
   const bool is_read_only_ = volume_.is_read_only();

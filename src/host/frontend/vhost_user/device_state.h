@@ -41,6 +41,9 @@ struct ExportState {
   std::filesystem::path socket_path;
   std::shared_ptr<ConnectionGroup> group;
   FrontendArbiter arbiter;
+  // Set from a restart of the host until the first fetch, which follows the start of every ring.
+  // Until then, every unfinished request began before the overwrites.
+  std::shared_ptr<OverwriteTracker> overwrites;
   Semaphore budget{kBudgetBytes};
   std::size_t deferred_request_count = 0;  // See RequestQueue::serve_deferred_request().
   std::shared_ptr<MappingBudget> mapping_budget = std::make_shared<MappingBudget>();

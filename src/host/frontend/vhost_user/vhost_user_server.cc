@@ -21,6 +21,9 @@ class Server final : public Export {
                 .group = std::move(group),
                 .arbiter{loop, socket_path}} {
     volume.set_guest_size_bytes(shared_.arbiter.get_earlier_guest_size_bytes());
+    if (shared_.arbiter.has_absent_owner()) {
+      connections_.add_task(track_overwrites());
+    }
   }
   ~Server() override {
     if (shared_.has_ended) {
@@ -56,6 +59,15 @@ class Server final : public Export {
   }
 
  private:
+  Future<> track_overwrites() {
+    constexpr Duration kOwnerPollInterval = std::chrono::seconds(1);
+    shared_.overwrites = shared_.group->get_overwrites().start_tracking();
+    while (shared_.overwrites && shared_.arbiter.has_owner()) {
+      co_await shared_.loop.sleep_for(kOwnerPollInterval);
+    }
+    shared_.overwrites.reset();
+  }
+
   Future<> serve_connection(std::unique_ptr<Socket> socket) {
     if (connection_count_ == kMaxConnectionCount) {
       shared_.log_error("refusing a connection",

@@ -93,6 +93,7 @@ void RequestQueue::update_mapping() {
     if (ring.is_ok()) {
       ring_ = *std::move(ring);
       device_.frontend.state->restore_size_tag(ring_->get_size_tag());
+      overwrites_ = ring_->has_resubmissions() ? shared_.overwrites : nullptr;
       requests_.resize(options_.size);
       small_requests_.resize(options_.size);
     }
@@ -160,6 +161,7 @@ Future<std::uint16_t> RequestQueue::stop_queue() {
   poller_.unlink();
   unblock_task_ = {};
   ring_.reset();
+  overwrites_.reset();
   device_.frontend.started_ring_count -= is_started() ? 1U : 0U;
   kick_.reset();
   set_halted(false);
@@ -267,6 +269,7 @@ bool RequestQueue::fetch_requests() {
     return false;
   }
   is_fetching_ = true;
+  shared_.overwrites.reset();
   std::uint64_t cost_bytes = 0;
   do {
     cost_bytes += fetch_request();
@@ -318,17 +321,19 @@ std::uint64_t RequestQueue::fetch_request() {
   ++inflight_count_;
   const std::uint64_t cost_bytes = get_cost_bytes(request);
   const std::uint16_t head = request.chain.head;
+  std::shared_ptr<OverwriteTracker> overwrites =
+      ring_->has_resubmissions() ? overwrites_ : std::move(overwrites_);
   if (size_refresh.is_pending()) [[unlikely]] {
     requests_[head] = serve_deferred_request(std::move(request), std::move(size_refresh));
     return cost_bytes;
   }
   Future<Semaphore::Permit> permit = shared_.budget.acquire(cost_bytes);
-  if (request.is_small() && permit.is_ready()) [[likely]] {
+  if (request.is_small() && permit.is_ready() && !overwrites) [[likely]] {
     fetched->permit = permit.take_value();
     small_requests_[head] = std::move(fetched);
     small_requests_[head]->start_request();
   } else {
-    requests_[head] = serve_request(std::move(request), std::move(permit));
+    requests_[head] = serve_request(std::move(request), std::move(permit), std::move(overwrites));
   }
   return cost_bytes;
 }
@@ -344,7 +349,7 @@ void RequestQueue::FetchedRequest::start_request() {
     if (!queue.device_.failure.is_ok()) [[unlikely]] {
       return;
     }
-    write = volume.modify_range(request.range, std::move(data), make_submitter_id(&queue));
+    write = queue.submit_modification(request.range, std::move(data));
   }
   if (result->is_ready()) {
     resume();
@@ -366,7 +371,30 @@ void RequestQueue::FetchedRequest::resume() {
   queue.complete_request(request);
 }
 
-Future<> RequestQueue::serve_request(BlockRequest request, Future<Semaphore::Permit> permit) {
+Future<Status> RequestQueue::submit_modification(ByteRange range, Buffer data) {
+  return shared_.group->get_overwrites().track_modification(
+      range, shared_.volume.modify_range(range, std::move(data), make_submitter_id(this)));
+}
+
+// It is no overwrite itself, so repeated writes keep their order.
+Future<Status> RequestQueue::repeat_modification(ByteRange range, Buffer data,
+                                                 const OverwriteTracker& overwrites) {
+  std::vector<Future<Status>> parts;
+  for (const ByteRange& part : overwrites.list_remaining_parts(range)) {
+    parts.push_back(shared_.volume.modify_range(
+        part, data.is_empty() ? data : data.get_slice(part.offset - range.offset, part.size_bytes),
+        make_submitter_id(this)));
+  }
+  Status status;
+  for (Future<Status>& part : parts) {
+    const Status part_status = co_await part;
+    status = status.is_ok() ? part_status : status;
+  }
+  co_return status;
+}
+
+Future<> RequestQueue::serve_request(BlockRequest request, Future<Semaphore::Permit> permit,
+                                     std::shared_ptr<OverwriteTracker> overwrites) {
   if (!permit.is_ready()) {
     COUNT_PROBE("vhost_user.waited_for_budget");
     is_waiting_for_budget_ = true;
@@ -392,12 +420,16 @@ Future<> RequestQueue::serve_request(BlockRequest request, Future<Semaphore::Per
         data.push_back(Buffer::allocate(request.range.size_bytes));
         co_await copy_from_guest(device_, request.chain.readable, data);
       }
+      while (overwrites && overwrites->has_pending_overwrite(request.range)) {
+        co_await overwrites->wait_for_change();
+      }
       if (!device_.failure.is_ok()) {
         co_return;
       }
-      Future<Status> modification = shared_.volume.modify_range(
-          request.range, data.empty() ? Buffer() : std::move(data.front()),
-          make_submitter_id(this));
+      Buffer payload = data.empty() ? Buffer() : std::move(data.front());
+      Future<Status> modification =
+          overwrites ? repeat_modification(request.range, std::move(payload), *overwrites)
+                     : submit_modification(request.range, std::move(payload));
       const absl::Cleanup abandon_if_cancelled = [&] {
         if (!modification.is_ready()) {
           shared_.abandon_modification(std::move(modification), make_submitter_id(this));
@@ -410,6 +442,7 @@ Future<> RequestQueue::serve_request(BlockRequest request, Future<Semaphore::Per
     }
     request.advance_range();
   }
+  overwrites.reset();
   complete_request(request);
 }
 

@@ -92,7 +92,13 @@ class RequestQueue final {
   // Returns the cost of the request in bytes, or zero if it stays in the ring.
   std::uint64_t fetch_request();
   // For any request. A FetchedRequest serves small ones without a coroutine.
-  Future<> serve_request(BlockRequest request, Future<Semaphore::Permit> permit);
+  // `overwrites` is set if an earlier process may have executed it.
+  Future<> serve_request(BlockRequest request, Future<Semaphore::Permit> permit,
+                         std::shared_ptr<OverwriteTracker> overwrites = nullptr);
+  // Submits the parts of the write that `overwrites` leaves.
+  Future<Status> repeat_modification(ByteRange range, Buffer data,
+                                     const OverwriteTracker& overwrites);
+  Future<Status> submit_modification(ByteRange range, Buffer data);
   // For a request beyond the volume's known size. Later ones pass it.
   Future<> serve_deferred_request(BlockRequest request, Future<> size_refresh);
   void complete_request(const BlockRequest& request);
@@ -104,6 +110,8 @@ class RequestQueue final {
   std::uint32_t index_;
   RingOptions options_;
   std::optional<SplitRing> ring_;
+  // Set while the ring's next request is one that an earlier process has fetched.
+  std::shared_ptr<OverwriteTracker> overwrites_;
   std::unique_ptr<Socket> kick_;
   FileDescriptor call_;
   FileDescriptor error_;

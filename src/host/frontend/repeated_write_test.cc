@@ -1,0 +1,133 @@
+// A write that the vhost-user frontend repeats after a restart of the host takes effect once.
+
+#include "host/frontend/connection_group_fixture.h"
+#include "support/checkers/targets/target_check.h"
+
+namespace twinblk::vhost_user {
+namespace {
+
+class RepeatedGuestWriteTest : public ConnectionGroupTest {
+ protected:
+  static constexpr FileRange kTwoPages{.size_bytes = 2 * kBlockSize};
+
+  void submit_two_blocks(std::size_t queue_index = 0) {
+    std::ranges::fill(client.get_memory().first(kTwoPages.size_bytes), std::byte{'R'});
+    submit_request(0, VIRTIO_BLK_T_OUT, 0, {kTwoPages}, queue_index);
+    server.run_iterations();
+  }
+
+  // The guest's write takes effect only if `is_applied`, and is not answered.
+  void interrupt_guest_write(bool is_applied, std::size_t queue_index = 0) {
+    server.volume.set_stalled(true);
+    server.volume.set_full(!is_applied);
+    submit_two_blocks(queue_index);
+    server.restart_server();
+    server.volume.set_stalled(false);
+    server.volume.set_full(false);
+    server.run_iterations();
+  }
+
+  void write_through_nbd(std::uint32_t size_bytes = kBlockSize) {
+    send_write(socket, size_bytes, 'N');
+    server.run_iterations();
+  }
+
+  // The first byte of each block.
+  std::string read_blocks() {
+    const Buffer bytes = read_volume({0, kTwoPages.size_bytes});
+    return {static_cast<char>(bytes.get_bytes()[0]),
+            static_cast<char>(bytes.get_bytes()[kBlockSize])};
+  }
+
+  const FileDescriptor socket = connect_nbd_client();
+};
+
+TEST_F(RepeatedGuestWriteTest, DoesNotUndoAnOverwrite) {
+  interrupt_guest_write(/*is_applied=*/true);
+  ASSERT_EQ(read_blocks(), "RR");
+  write_through_nbd(kTwoPages.size_bytes);
+  reconnect_client();
+  ASSERT_EQ(collect_completions(1), Heads{0});
+  EXPECT_EQ(get_ring().get_status(0), VIRTIO_BLK_S_OK);
+  EXPECT_EQ(read_blocks(), "NN");
+}
+
+TEST_F(RepeatedGuestWriteTest, WritesTheOtherBlocks) {
+  interrupt_guest_write(/*is_applied=*/false);
+  write_through_nbd();
+  reconnect_client();
+  ASSERT_EQ(collect_completions(1), Heads{0});
+  EXPECT_EQ(read_blocks(), "NR");
+}
+
+TEST_F(RepeatedGuestWriteTest, DoesNotUndoALaterWriteOfAnotherQueue) {
+  interrupt_guest_write(/*is_applied=*/true, /*queue_index=*/1);
+  client.get_memory()[kTwoPages.size_bytes] = std::byte{'N'};
+  submit_request(0, VIRTIO_BLK_T_OUT, 0, {{.size_bytes = kBlockSize, .offset = 2 * kBlockSize}});
+  reconnect_client();
+  ASSERT_EQ(collect_completions(1, 0), Heads{0});
+  ASSERT_EQ(collect_completions(1, 1), Heads{0});
+  EXPECT_EQ(read_blocks(), "NR");
+}
+
+TEST_F(RepeatedGuestWriteTest, WaitsForAnUnfinishedOverwrite) {
+  interrupt_guest_write(/*is_applied=*/true);
+  server.volume.set_stalled(true);
+  write_through_nbd();
+  reconnect_client();
+  server.run_iterations();
+  server.volume.set_stalled(false);
+  ASSERT_EQ(collect_completions(1), Heads{0});
+  EXPECT_EQ(read_blocks(), "NR");
+}
+
+TEST_F(RepeatedGuestWriteTest, IsNotLostToAFailedOverwrite) {
+  interrupt_guest_write(/*is_applied=*/false);
+  server.volume.set_error({ErrorCode::kIoError, "injected"});
+  write_through_nbd();
+  server.volume.set_error({});
+  reconnect_client();
+  ASSERT_EQ(collect_completions(1), Heads{0});
+  EXPECT_EQ(read_blocks(), "RR");
+}
+
+TEST_F(RepeatedGuestWriteTest, IsNotLostToAPartialOverwrite) {
+  interrupt_guest_write(/*is_applied=*/false);
+  write_through_nbd(kSectorBytes);
+  reconnect_client();
+  ASSERT_EQ(collect_completions(1), Heads{0});
+  EXPECT_EQ(read_volume({kSectorBytes, 1}).get_bytes().front(), std::byte{'R'});
+}
+
+TEST_F(RepeatedGuestWriteTest, WriteThatBeganAfterTheOverwriteIsNotOmitted) {
+  interrupt_guest_write(/*is_applied=*/false, /*queue_index=*/1);
+  write_through_nbd();
+  server.volume.set_full(true);
+  reconnect_client();
+  submit_two_blocks();
+  client.close_connection();
+  server.run_iterations();
+  server.volume.set_full(false);
+  reconnect_client();
+  ASSERT_EQ(collect_completions(1), Heads{0});
+  EXPECT_EQ(read_blocks(), "RR");
+}
+
+// The tracker starts with the host's process.
+TEST_F(RepeatedGuestWriteTest, DoesNotUndoAnOverwriteThatPrecededTheRestart) {
+  interrupt_guest_write(/*is_applied=*/true);
+  write_through_nbd();
+  server.restart_server();
+  send_bytes(socket,
+             nbd::encode_string(nbd::RequestHeader{
+                 .type = nbd::kCommandWriteZeroes, .offset = kBlockSize, .length = kBlockSize}));
+  server.run_iterations();
+  reconnect_client();
+  ASSERT_EQ(collect_completions(1), Heads{0});
+  expect_at_most("reverted_block_count",
+                 static_cast<double>(std::ranges::count(read_blocks(), 'R')), 0,
+                 ExpectedFailure{.regression_limit = 1});
+}
+
+}  // namespace
+}  // namespace twinblk::vhost_user
