@@ -106,15 +106,33 @@ Two hosts have no witness, so only the high-water marks in etcd remained, which 
 witness was down. The owner now stores such commits as the root's acknowledged sequence, which recovery already compares with
 the log. The arithmetic above does not apply, since only small clusters and the volumes of one failed host do it. It costs a
 busy volume ten root commits a second, and leaves about 100 ms, or 1 s after a witness falls silent. The tests are
-`RootDetectsTheRollbackInAClusterOfTwoHosts` and `RootDetectsTheRollbackWhileTheWitnessIsDown`. Unlike a witness host, the root is not
-overruled by `--accept-rollback-risk`: a survivor that lacks an acknowledged write stays refused, and only a salvage remains.
-`AcceptedRiskServesASurvivorThatIsOlderThanTheRoot` is an expected failure.
+`RootDetectsTheRollbackInAClusterOfTwoHosts` and `RootDetectsTheRollbackWhileTheWitnessIsDown`.
 
-A witness that received a commit and returns empty still leaves up to 10 s; `EmptiedWitnessTest` is an expected failure.
-`LostWitnessTest` shows that this run has the bytes of a power loss that one cache device did not survive. So no rule of
-recovery serves the latter and refuses the former. It is no impossibility, and a fix is left to try, which a second reader (a model)
-proposed: record the witness's device generation, and treat an emptied witness like an absent one, which needs
-`--accept-rollback-risk`. That costs only availability, for volumes with two intact copies.
+That fix had a bug: `--accept-rollback-risk` did not overrule the root, so a survivor that lacked an acknowledged write stayed refused.
+Recovery now lowers the root's acknowledged sequence to the survivor's end before it seals. Ignoring the root once would not do, since the next
+recovery would be refused again. If the root has destaged more than the survivor has, the trim point rises instead, and those writes stay. Keeping the
+sequences as dropped records was rejected on paper: a pending snapshot among them would be committed without its writes.
+`AcceptedRiskServesASurvivorThatIsOlderThanTheRoot` and `AcceptedRiskServesTheDestagedWritesThatTheSurvivorLacks` failed before.
+
+## An emptied witness
+
+A witness that received a commit and returned empty left up to 10 s, and so did one that started without its device. A second reader (a model)
+proposed the fix. The fragment names the witness's device generation, and only that device accepts its marks or answers for it. Any other counts as
+absent, so recovery waits for its return or for `--accept-rollback-risk`. `EmptiedWitnessTest` and `LostWitnessTest` failed before.
+
+| Further change | Reason |
+|---|---|
+| A running owner opens a new fragment within 2 s, and the health is degraded until then | An idle volume would otherwise need an operator at its next two crashes |
+| A host with a failed device is not chosen, and is given up without a successor | The same, in a cluster of three hosts |
+| Recovery does not wait for the witness if the root already refuses the log | A salvage needs the refusal |
+| The removal deletes the witness from the fragment | An emptied host is readmitted at once, perhaps before the recovery has seen its removal |
+| A restore translates the generation, and a drain takes no mark from another device | The same rule |
+
+The cost: a power loss that empties one cache device now also needs that command for the volumes that the host witnessed. Fragments of earlier
+releases name no generation, and keep the old rule until their owner's upgrade seals them.
+
+The other cases of `JointRollbackTest` now roll the witness back instead of wiping it. If the managers have not seen its mark yet, nothing
+distinguishes that from a power loss of three hosts: no surviving machine knows of the write.
 
 The argument below covers only the instant of the acknowledgement, not these windows.
 
@@ -126,7 +144,7 @@ Every surviving machine then has the same bytes in both runs. Recovery must serv
 Only a third machine in the path of every write would tell them apart. The guarantees state this as an assumption about devices.
 
 The expected failure `WriteWithoutAnyWitnessIsNotServedStale` cut the power at the instant of the acknowledgement, and still failed with a witness.
-Its successor `WriteThatOnlyTheWitnessSawIsNotServedStale` cuts it 1 ms later. The other cases of `JointRollbackTest` wipe the witness, so that each still tests its own evidence.
+Its successor `WriteThatOnlyTheWitnessSawIsNotServedStale` cuts it 1 ms later.
 
 Two weak witnesses are not used. A batch records the sequence at its start, although a streaming writer adds
 parts to it later. A manager does not know the unstored marks of the others.

@@ -65,7 +65,7 @@ class CommittingVolume : public BackendVolume {
   // revert. A rejection does not end the holder's commits.
   virtual Future<Result<ChangedRoot>> commit_changes(proto::RootChanges changes) = 0;
   // See StripeVolume.
-  virtual Future<Status> commit_acknowledged_sequence(Sequence sequence) = 0;
+  virtual Future<Status> commit_acknowledged_sequence(Sequence sequence, bool may_lower) = 0;
   // The revert takes the next sequence. It precedes every write of this holder.
   virtual Future<Result<RootState>> commit_revert(std::uint64_t snapshot_id) = 0;
   // See StripeVolume for these two.

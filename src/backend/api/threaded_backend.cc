@@ -107,9 +107,10 @@ class ThreadedCommittingVolume final : public ThreadedVolume<CommittingVolume> {
         [changes, slot = get_slot()] { return (*slot)->commit_changes(changes); });
   }
 
-  Future<Status> commit_acknowledged_sequence(Sequence sequence) override {
-    return get_channel().call<Status>(
-        [sequence, slot = get_slot()] { return (*slot)->commit_acknowledged_sequence(sequence); });
+  Future<Status> commit_acknowledged_sequence(Sequence sequence, bool may_lower) override {
+    return get_channel().call<Status>([=, slot = get_slot()] {
+      return (*slot)->commit_acknowledged_sequence(sequence, may_lower);
+    });
   }
 
   Future<Result<RootState>> commit_revert(std::uint64_t snapshot_id) override {

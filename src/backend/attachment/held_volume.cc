@@ -90,8 +90,9 @@ class HeldVolume final : public CommittingVolume {
     co_return ChangedRoot{make_root_state(), *std::move(catalog)};
   }
 
-  Future<Status> commit_acknowledged_sequence(Sequence sequence) override {
-    const Result<CommitState> state = co_await volume_->commit_acknowledged_sequence(sequence);
+  Future<Status> commit_acknowledged_sequence(Sequence sequence, bool may_lower) override {
+    const Result<CommitState> state =
+        co_await volume_->commit_acknowledged_sequence(sequence, may_lower);
     co_return state.get_status();
   }
 

@@ -85,8 +85,9 @@ class OpenStripeVolume final : public StripeVolume {
     return continue_if_abandoned(commit_changes_alone(std::move(changes)));
   }
 
-  Future<Result<CommitState>> commit_acknowledged_sequence(Sequence sequence) override {
-    return continue_if_abandoned(raise_acknowledged_sequence(sequence));
+  Future<Result<CommitState>> commit_acknowledged_sequence(Sequence sequence,
+                                                           bool may_lower) override {
+    return continue_if_abandoned(store_acknowledged_sequence(sequence, may_lower));
   }
 
   Future<Result<std::vector<BlockRange>>> find_inherited_ranges(BlockRange range) override {
@@ -227,12 +228,12 @@ class OpenStripeVolume final : public StripeVolume {
     co_return co_await commit_root_changes(context_, changes);
   }
 
-  Future<Result<CommitState>> raise_acknowledged_sequence(Sequence sequence) {
+  Future<Result<CommitState>> store_acknowledged_sequence(Sequence sequence, bool may_lower) {
     // The load reads the root, which must not change meanwhile.
     Status status = co_await wait_for_map();
     CO_RETURN_IF_ERROR(status);
     const Semaphore::Permit permit = co_await context_.commit_mutex.acquire();
-    if (to_integer(sequence) > context_.root.acknowledged_sequence()) {
+    if (may_lower || to_integer(sequence) > context_.root.acknowledged_sequence()) {
       proto::Root root = context_.root;
       root.set_acknowledged_sequence(to_integer(sequence));
       status = co_await context_.publish_root(std::move(root));

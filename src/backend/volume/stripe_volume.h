@@ -96,8 +96,11 @@ class StripeVolume {
   // Added snapshots and reverts are ordered with writes, so it rejects them (kInvalidArgument).
   virtual Future<Result<CommitState>> commit_changes(proto::RootChanges changes) = 0;
 
-  // Raises only the root's acknowledged sequence, at any time. Abandoning it does not stop it.
-  virtual Future<Result<CommitState>> commit_acknowledged_sequence(Sequence sequence) = 0;
+  // Changes only the root's acknowledged sequence, at any time. It keeps a higher one unless
+  // `may_lower`, which requires that `sequence` is not below the destaged one. Abandoning it does
+  // not stop it.
+  virtual Future<Result<CommitState>> commit_acknowledged_sequence(Sequence sequence,
+                                                                   bool may_lower) = 0;
 
   // Returns the sorted parts of `range` where the volume or a snapshot has no committed entry, and
   // so reads a lower layer. Flattening copies these, and needs no other record of its progress.

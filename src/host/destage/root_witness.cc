@@ -16,7 +16,8 @@ Future<> RootWitness::store_commits(EventLoop& loop, CommittingVolume& volume) {
       co_await changed_.wait();
     }
     stored_sequence = sequence_;
-    const Status status = co_await volume.commit_acknowledged_sequence(stored_sequence);
+    const Status status =
+        co_await volume.commit_acknowledged_sequence(stored_sequence, /*may_lower=*/false);
     if (!status.is_ok()) {
       co_return;
     }

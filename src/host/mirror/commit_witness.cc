@@ -22,6 +22,7 @@ WitnessSender::WitnessSender(const CopyClient& client, const proto::Fragment& fr
     : client_(client),
       epoch_(Epoch{fragment.epoch()}),
       host_(get_witness_host(fragment)),
+      device_generation_(get_witness_generation(fragment)),
       on_unwitnessed_commit_(std::move(on_unwitnessed_commit)) {
   if (!host_.empty()) {
     tasks_.add_task(send_commits());
@@ -52,6 +53,7 @@ Future<> WitnessSender::send_commit(Sequence sequence) {
   request.body.set_volume_id(to_integer(client_.get_volume_id()));
   request.body.set_epoch(to_integer(epoch_));
   request.body.set_sequence(to_integer(sequence));
+  request.body.set_device_generation(device_generation_);
   const auto response = co_await client_.call<proto::EmptyResponse>(host_, request, kSendOptions);
   if (response.is_ok()) {
     failure_count_ = 0;
@@ -82,7 +84,7 @@ Future<Sequence> query_witness(const CopyClient& client, const proto::Fragment& 
     Future<CopyReports> probe =
         client.probe_hosts({host}, [](const CopyReports&) { return false; }, {});
     reports = co_await probe;
-    if (!reports.empty()) {
+    if (!reports.empty() && is_witness_device(open, reports.at(host).body.device_generation())) {
       break;
     }
     COUNT_PROBE("mirror.witness_silent");

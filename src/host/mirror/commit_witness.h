@@ -42,6 +42,7 @@ class WitnessSender {
   const CopyClient& client_;
   Epoch epoch_;
   std::string host_;
+  std::uint64_t device_generation_;
   std::function<void(Sequence)> on_unwitnessed_commit_;
   Sequence committed_sequence_{};
   Sequence sent_sequence_{};
@@ -52,8 +53,8 @@ class WitnessSender {
 };
 
 // Returns the last record of `open` that its witness knows to be committed, and stores that as a
-// commit mark on this host. Waits until the witness answers. Returns zero if an operator has
-// removed it or accepted the risk of a rollback.
+// commit mark on this host. Waits until the witness answers with the device that the fragment
+// names. Returns zero if an operator has removed it or accepted the risk of a rollback.
 Future<Sequence> query_witness(const CopyClient& client, const proto::Fragment& open);
 
 }  // namespace twinblk

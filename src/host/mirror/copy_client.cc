@@ -21,6 +21,11 @@ struct CopyClient::Query {
   Condition changed;
 };
 
+std::uint64_t CopyClient::get_registered_generation(const std::string& host) const {
+  const proto::ShardRecord* shard = transport_.directory.find_shard(host, shard_key_);
+  return shard != nullptr ? shard->device_generation() : 0;
+}
+
 Result<Endpoint> CopyClient::find_endpoint(const std::string& host) const {
   std::optional<Endpoint> endpoint = transport_.directory.find_endpoint(host, shard_key_);
   if (!endpoint) {

@@ -44,6 +44,8 @@ class CopyClient {
   const std::string& get_local_host() const { return transport_.local_host; }
   VolumeId get_volume_id() const { return volume_id_; }
   Epoch get_lease_epoch() const { return lease_epoch_; }
+  // The device generation in the directory's record of `host`, or zero.
+  std::uint64_t get_registered_generation(const std::string& host) const;
 
   CopyCallWindow& get_call_window(const std::string& host, CopyCallKind kind) const {
     return transport_.call_windows.try_emplace({host, kind}, transport_.loop, kind).first->second;

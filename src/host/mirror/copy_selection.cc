@@ -80,15 +80,17 @@ std::vector<std::string> choose_hosts(const CopyClient& client, const CopySelect
   return chosen;
 }
 
-// Prefers a partner that answered with a working device, and then one in a third rack.
+// Prefers a partner that answered, and then one in a third rack. Skips one whose device has failed.
 std::string choose_witness(const CopyClient& client, const std::vector<proto::Copy>& copies,
                            const CopyReports& reports) {
   const HostDirectory& directory = client.get_directory();
-  const std::vector<std::string> hosts =
+  std::vector<std::string> hosts =
       list_witness_candidates(directory, copies[0].host(), copies[1].host());
+  std::erase_if(hosts, [&](const std::string& host) {
+    return reports.contains(host) && reports.at(host).body.is_device_failed();
+  });
   const auto best = std::ranges::max_element(hosts, {}, [&](const std::string& host) {
-    const auto report = reports.find(host);
-    return std::pair(report != reports.end() && !report->second.body.is_device_failed(),
+    return std::pair(reports.contains(host),
                      directory.are_in_different_racks(host, copies[0].host()) &&
                          directory.are_in_different_racks(host, copies[1].host()));
   });
@@ -172,7 +174,9 @@ std::vector<proto::Copy> choose_copies(const CopyClient& client, const CopySelec
   if (copies.size() != 2) {
     copies.clear();
   } else if (selection.retained_hosts.empty()) {
-    copies.back().set_witness_host(choose_witness(client, copies, reports));
+    const std::string witness = choose_witness(client, copies, reports);
+    copies.back().set_witness_host(witness);
+    copies.back().set_witness_device_generation(client.get_registered_generation(witness));
   }
   return copies;
 }

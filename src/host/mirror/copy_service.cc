@@ -491,6 +491,12 @@ CopyService::Reply<proto::EmptyResponse> CopyService::handle_request(
   if (mark.volume_id == VolumeId{0}) {
     co_return make_error(ErrorCode::kInvalidArgument, "a commit mark cannot have volume_id=0");
   }
+  if (const std::uint64_t generation = request.body.device_generation();
+      generation != 0 && generation != options_.device_generation) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "the witness has device_generation={}, expected {}",
+                         options_.device_generation, generation);
+  }
   CO_RETURN_IF_ERROR(validate_epoch(mark.volume_id, mark.epoch));
   (*log_)->raise_commit_mark(mark);
   co_return Message<proto::EmptyResponse>();

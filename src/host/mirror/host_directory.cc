@@ -14,18 +14,23 @@ const proto::NodeRecord* HostDirectory::find_host(const std::string& name) const
   return entry == hosts_.end() ? nullptr : &entry->second;
 }
 
-std::optional<Endpoint> HostDirectory::find_endpoint(const std::string& name,
-                                                     std::uint32_t shard_key) const {
+const proto::ShardRecord* HostDirectory::find_shard(const std::string& name,
+                                                    std::uint32_t shard_key) const {
   const proto::NodeRecord* host = find_host(name);
   if (host == nullptr || host->shards().empty()) {
-    return std::nullopt;
+    return nullptr;
   }
   const auto shard_index = shard_key % static_cast<std::uint32_t>(host->shards_size());
-  const std::string& address = host->shards(static_cast<int>(shard_index)).address();
-  if (address.empty()) {
+  return &host->shards(static_cast<int>(shard_index));
+}
+
+std::optional<Endpoint> HostDirectory::find_endpoint(const std::string& name,
+                                                     std::uint32_t shard_key) const {
+  const proto::ShardRecord* shard = find_shard(name, shard_key);
+  if (shard == nullptr || shard->address().empty()) {
     return std::nullopt;
   }
-  return Endpoint{name, address};
+  return Endpoint{name, shard->address()};
 }
 
 bool HostDirectory::is_draining(const std::string& name) const {

@@ -23,7 +23,9 @@ class HostDirectory {
   // In this host's rack. They take a copy or the witness's role only if no partner can.
   const std::vector<std::string>& get_rack_partners() const { return rack_partners_; }
   const proto::NodeRecord* find_host(const std::string& name) const;
-  // The shard of host `name` that the key selects, if it has registered.
+  // The shard of host `name` that the key selects.
+  const proto::ShardRecord* find_shard(const std::string& name, std::uint32_t shard_key) const;
+  // Of that shard, if it has registered.
   std::optional<Endpoint> find_endpoint(const std::string& name, std::uint32_t shard_key) const;
   bool is_draining(const std::string& name) const;
   // False if either host is unknown.

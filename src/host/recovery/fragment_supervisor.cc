@@ -94,14 +94,13 @@ bool FragmentSupervisor::needs_other_witness() const {
     return false;
   }
   const HostDirectory& directory = scope_.copies.get_directory();
-  const std::string witness = get_witness_host(*open);
-  if (!witness.empty() && !(writer_ && writer_->has_failed_witness())) {
-    return directory.is_draining(witness);
+  if (writer_witness_.empty()) {
+    return !list_witness_candidates(directory, open->copies(0).host(), open->copies(1).host())
+                .empty();
   }
-  return directory.is_draining(witness) ||
-         std::ranges::any_of(
-             list_witness_candidates(directory, open->copies(0).host(), open->copies(1).host()),
-             [&](const std::string& host) { return host != witness; });
+  return directory.is_draining(writer_witness_) || get_witness_host(*open) != writer_witness_ ||
+         (writer_ && writer_->has_failed_witness()) ||
+         !is_witness_device(*open, scope_.copies.get_registered_generation(writer_witness_));
 }
 
 bool FragmentSupervisor::is_drain_target(const std::vector<proto::Copy>& copies,
@@ -115,8 +114,12 @@ bool FragmentSupervisor::is_drain_target(const std::vector<proto::Copy>& copies,
   }
   const auto order = count_draining_mirrors(scope_.copies, copies) <=>
                      count_draining_mirrors(scope_.copies, open->copies());
-  return std::is_lt(order) || (std::is_eq(order) && needs_other_witness() &&
-                               copies.back().witness_host() != get_witness_host(*open));
+  const bool has_other_witness =
+      copies.back().witness_host() != get_witness_host(*open) ||
+      get_witness_host(*open) != writer_witness_ ||
+      (!copies.back().witness_host().empty() &&
+       !is_witness_device(*open, copies.back().witness_device_generation()));
+  return std::is_lt(order) || (std::is_eq(order) && needs_other_witness() && has_other_witness);
 }
 
 // It runs beside the supervision, so that a search that finds nothing delays no failover.
@@ -275,6 +278,7 @@ void FragmentSupervisor::start_writer(const proto::Fragment& fragment) {
                scope_.metadata.get_record().name(), fragment.epoch(), fragment.copies(0).host(),
                fragment.copies(1).host());
   writer_epoch_ = Epoch{fragment.epoch()};
+  writer_witness_ = get_witness_host(fragment);
   open_time_ = loop_.get_time();
   has_local_copy_ = has_copy_on_host(fragment, scope_.copies.get_local_host());
   if (!has_local_copy_) {

@@ -61,6 +61,7 @@ class FragmentSupervisor {
   std::map<std::string, TimePoint> failure_times_;
   // Consecutive fragments that failed soon after they were opened.
   unsigned short_fragment_count_ = 0;
+  std::string writer_witness_;  // A manager may have removed it from the record since.
   Epoch writer_epoch_{};
   TimePoint open_time_;
   bool has_local_copy_ = false;

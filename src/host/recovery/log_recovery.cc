@@ -224,15 +224,25 @@ Future<bool> check_for_restarted_copy(LeaseScope& scope, const proto::Fragment& 
   });
 }
 
-// The last record of `open` that its witness or the root knows to be committed.
+// The last record of `open` that its witness or the root knows to be committed. It does not wait
+// for the witness if the root already rules out a log that ends at `last_sequence`.
 Future<Sequence> read_evidence(LeaseScope& scope, const proto::Fragment& open,
-                               Future<Result<RootState>>& root) {
+                               Sequence last_sequence, Future<Result<RootState>>& root) {
   scope.recovery_wait = RecoveryWait::kWitness;
-  const Sequence witnessed = co_await query_witness(scope.copies, open);
-  scope.recovery_wait = RecoveryWait::kRoot;
+  Future<Sequence> witnessed = query_witness(scope.copies, open);
+  co_await wait_for_any(witnessed, root);
+  if (witnessed.is_ready()) {
+    scope.recovery_wait = RecoveryWait::kRoot;
+  }
   co_await wait_for_any(root);
-  co_return root.get_value().is_ok() ? std::max(witnessed, root.get_value()->acknowledged_sequence)
-                                     : witnessed;
+  if (!root.get_value().is_ok()) {
+    co_return Sequence{0};
+  }
+  const Sequence acknowledged = root.get_value()->acknowledged_sequence;
+  if (acknowledged <= last_sequence) {
+    co_await wait_for_any(witnessed);
+  }
+  co_return witnessed.is_ready() ? std::max(witnessed.get_value(), acknowledged) : acknowledged;
 }
 
 // Returns the result of `evidence`, or nothing if a copy restarts or the witness is drained during
@@ -289,7 +299,7 @@ Future<std::optional<RecoveredLog>> execute_plan(LeaseScope& scope, RefusalTrack
   Future<Result<DirtyIndex>> index_load = load_index(scope, plan);
   // I7: a seal is final, so it waits for all evidence. An earlier release has no lease_epoch.
   if (open != nullptr && plan.may_be_rolled_back && open->lease_epoch() != 0) {
-    Future<Sequence> evidence = read_evidence(scope, *open, root);
+    Future<Sequence> evidence = read_evidence(scope, *open, plan.last_sequence, root);
     const std::optional<Sequence> committed =
         co_await wait_for_evidence(scope, *open, plan, reports, evidence);
     scope.recovery_wait = RecoveryWait::kNone;
@@ -300,6 +310,11 @@ Future<std::optional<RecoveredLog>> execute_plan(LeaseScope& scope, RefusalTrack
       co_await wait_at_most(scope.context.loop, kObservedEndTimeout, std::move(end_update));
     }
     if (!committed || (root.is_ready() && !root.get_value().is_ok())) {
+      co_return std::nullopt;
+    }
+    if (open->is_rollback_risk_accepted() && *committed > plan.last_sequence) {
+      COUNT_PROBE("host.root_overruled");
+      co_await acquisition.accept_log_end(plan.last_sequence);
       co_return std::nullopt;
     }
     known_committed = std::max(known_committed, *committed);
@@ -347,6 +362,10 @@ Future<RecoveredLog> recover_log(LeaseScope& scope, RefusalTracker& refusal_trac
   while (true) {
     const proto::VolumeRecord record = scope.metadata.get_record();
     const CopyReports reports = co_await fence_hosts(scope, record);
+    if (const proto::Fragment* open = find_open_fragment(record);
+        open != nullptr && open->is_rollback_risk_accepted()) {
+      known_committed = {};
+    }
     const Result<RecoveryPlan> plan = plan_recovery(record, reports, known_committed);
     acquisition.add_copy_anchors(reports);
     const Status availability = plan.is_ok() ? acquisition.get_refusal() : plan.get_status();

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <tuple>
+
 #include "base/probe.h"
 #include "host/mirror/recovery_plan.h"
 #include "metadata/lease/root_lease_transitions.h"
@@ -86,6 +88,29 @@ Future<Result<RootState>> RootAcquisition::acquire_root(Sequence trim_sequence) 
     scope_.end_session();
   }
   co_return root;
+}
+
+Future<> RootAcquisition::accept_log_end(Sequence last_sequence) {
+  const RootState root = **result_;
+  if (root.destaged_sequence > last_sequence) {
+    scope_.metadata.raise_root_anchor(root.version);
+    proto::UpdateLeaseRequest request;
+    std::ignore = co_await scope_.update_lease(std::move(request), root.destaged_sequence);
+    co_return;
+  }
+  const Status status =
+      co_await volume_->commit_acknowledged_sequence(last_sequence, /*may_lower=*/true);
+  const std::string& name = scope_.metadata.get_record().name();
+  if (status.is_ok()) {
+    spdlog::warn("volume={}: gave up the writes from sequence={} through acknowledged_sequence={}",
+                 name, last_sequence + 1, root.acknowledged_sequence);
+    (*result_)->acknowledged_sequence = last_sequence;
+  } else {
+    refusal_ = make_error(ErrorCode::kRefused,
+                          "volume {0} is refused because its root cannot be changed: {1}. "
+                          "`twinblk volume salvage {0}` copies what remains",
+                          name, status);
+  }
 }
 
 Future<Status> RootAcquisition::align_index(DirtyIndex& index) {

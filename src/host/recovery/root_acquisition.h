@@ -32,6 +32,11 @@ class RootAcquisition {
   // destaged, or fails with kRefused if the log ends before the root's acknowledged sequence, or
   // the record's size is below the root's.
   Future<Status> align_index(DirtyIndex& index);
+  // Requires that acquire_root() has succeeded, and that an operator has accepted the loss of the
+  // writes after `last_sequence`, where the open fragment's survivor ends. Makes the root forget
+  // them. If it contains some, raises the trim point instead, so that the log ends after those.
+  // It makes one attempt. If the root's commit fails, that is a refusal.
+  Future<> accept_log_end(Sequence last_sequence);
   // The error of the last completed call, if that was refused.
   const Status& get_refusal() const { return refusal_; }
   // Requires that acquire_root() has succeeded.

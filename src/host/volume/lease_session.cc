@@ -338,8 +338,8 @@ std::string LeaseSession::describe_problem() const {
       open != nullptr && scope_.recovery_wait == RecoveryWait::kWitness) {
     return fmt::format(
         "both hosts of the write log have crashed, so its recovery waits for its witness {0}; "
-        "start "
-        "{0}, or run `twinblk node remove {0} --accept-rollback-risk` if it is lost",
+        "start {0} with the cache device that it had, or run `twinblk node remove {0} "
+        "--accept-rollback-risk` if that is lost",
         get_witness_host(*open));
   }
   if (scope_.recovery_wait == RecoveryWait::kRoot) {

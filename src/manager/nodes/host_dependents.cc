@@ -42,9 +42,12 @@ Future<Status> release_witness(ManagerContext& context, proto::VolumeRecord volu
   request.set_volume_id(volume.id());
   request.set_shard_key(volume.shard_key());
   const Endpoint endpoint = get_volume_endpoint(*node, volume);
-  const Result<proto::CopyReport> response =
+  Result<proto::CopyReport> response =
       co_await context.call_shard<proto::CopyReport>(endpoint, request, kInspectionTimeout);
   proto::Fragment& open = *volume.mutable_fragments()->rbegin();
+  if (response.is_ok() && !is_witness_device(open, response->device_generation())) {
+    response = make_error(ErrorCode::kFailedPrecondition, "witness {} has another device", host);
+  }
   if (response.is_ok()) {
     const CopyReport report{.body = *response};
     open.set_witnessed_sequence(to_integer(report.get_committed_sequence(Epoch{open.epoch()})));

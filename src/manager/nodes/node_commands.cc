@@ -225,15 +225,26 @@ Future<Status> check_no_dependent_state(ManagerContext& context, std::string hos
 
 // I9.
 Future<Status> accept_rollback_risk(ManagerContext& context, std::string host) {
-  const std::set<std::uint64_t> volume_ids = context.cache.get_host_volume_ids(host);
+  std::set<std::uint64_t> volume_ids = context.cache.get_host_volume_ids(host);
+  for (const auto& [volume_id, volume] : context.cache.get_volumes()) {
+    if (find_witnessed_fragment(volume, host) != nullptr) {
+      volume_ids.insert(volume.id());
+    }
+  }
   for (const std::uint64_t volume_id : volume_ids) {
     const proto::VolumeRecord* cached = context.cache.find_volume(volume_id);
     proto::VolumeRecord volume = cached != nullptr ? *cached : proto::VolumeRecord();
-    if (!abandon_host(volume, host)) {
+    // The acceptance outlasts a readmission of the witness.
+    const bool was_witness = find_witnessed_fragment(volume, host) != nullptr;
+    if (was_witness) {
+      volume.mutable_fragments()->rbegin()->mutable_copies()->rbegin()->clear_witness_host();
+    }
+    if (abandon_host(volume, host)) {
+      const Status status = co_await reset_transfer_cursor(context, volume.name());
+      CO_RETURN_IF_ERROR(status);
+    } else if (!was_witness) {
       continue;
     }
-    const Status status = co_await reset_transfer_cursor(context, volume.name());
-    CO_RETURN_IF_ERROR(status);
     COUNT_PROBE("manager.rollback_risk_accepted");
     const Result<proto::VolumeRecord> stored =
         co_await context.records.write_record(make_volume_key(volume_id), std::move(volume));

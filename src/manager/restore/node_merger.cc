@@ -123,6 +123,10 @@ std::uint64_t NodeMerger::translate_generation(const proto::VolumeRecord& volume
 void NodeMerger::translate_copies(proto::VolumeRecord& volume) {
   const auto translate_copy = [&](proto::Copy& copy) {
     copy.set_device_generation(translate_generation(volume, copy));
+    proto::Copy witness;
+    witness.set_host(copy.witness_host());
+    witness.set_device_generation(copy.witness_device_generation());
+    copy.set_witness_device_generation(translate_generation(volume, witness));
   };
   for (proto::Fragment& fragment : *volume.mutable_fragments()) {
     std::ranges::for_each(*fragment.mutable_copies(), translate_copy);

@@ -6,6 +6,7 @@
 
 #include "manager/status/manager_visibility.h"
 #include "metadata/lease/migration_transitions.h"
+#include "metadata/lease/witness_host.h"
 
 namespace twinblk {
 namespace {
@@ -44,6 +45,7 @@ class VolumeAssessor {
                               volume_.lost_ranges(0).first_block() * kBlockSize, volume_.name()));
     }
     check_holder();
+    check_witness();
     describe_open_migration();
     return std::move(health_);
   }
@@ -204,6 +206,18 @@ class VolumeAssessor {
       return;
     }
     add_problem(RedundancyLevel::kDegraded, std::move(problem));
+  }
+
+  void check_witness() {
+    const proto::Fragment* open = find_open_fragment(volume_);
+    const proto::NodeRecord* node =
+        open != nullptr ? cache_.find_node(get_witness_host(*open)) : nullptr;
+    if (node != nullptr &&
+        !is_witness_device(*open, get_volume_shard(*node, volume_).device_generation())) {
+      add_problem(RedundancyLevel::kDegraded,
+                  fmt::format("its witness {} has a cache device that was replaced or rolled back",
+                              node->name()));
+    }
   }
 
   const MetadataCache& cache_;

@@ -131,13 +131,45 @@ class JointRollbackTest : public LogCorruptionTest {
     for (SimulatedNode* host : {owner, mirror}) {
       snapshots[host->name] = host->devices.front()->take_snapshot();
     }
+    if (witness != nullptr) {
+      witness_snapshot = witness->devices.front()->take_snapshot();
+    }
     ASSERT_OK(write_block(*owner, 0, 2));
+  }
+
+  void remove_host_with_accepted_risk(const SimulatedNode& host) {
+    admin::v1::RemoveNodeRequest removal;
+    removal.set_name(host.name);
+    removal.set_accept_rollback_risk(true);
+    const auto response =
+        run_operation(cluster->call_manager_with_retries(&Manager::remove_node, removal, 20s));
+    ASSERT_OK(response.get_status());
+  }
+
+  std::string get_problem() {
+    admin::v1::ShowVolumeRequest request;
+    request.set_name(kVolumeName);
+    return run_operation(cluster->call_manager(&Manager::show_volume, request, 20s))->problem();
+  }
+
+  // The mirror is lost, and the owner returns with its snapshot.
+  void accept_rolled_back_survivor() {
+    cluster->crash_node(*mirror, CrashMode::kPowerLoss);
+    cluster->crash_node(*owner, CrashMode::kPowerLoss);
+    owner->devices.front()->restore_snapshot(snapshots[owner->name]);
+    cluster->start_node(*owner);
+    simulator->run_for(10s);
+    remove_host_with_accepted_risk(*mirror);
+    mirror = &cluster->add_node(NodeType::kHost, mirror->rack);
+    cluster->start_node(*mirror);
+    simulator->run_for(10s);
   }
 
   // A restarted manager has forgotten the high-water marks that it had not stored.
   void roll_back_both_hosts(bool should_restart_managers) {
     if (should_lose_witness) {
-      cluster->wipe_node(*witness);
+      cluster->crash_node(*witness, CrashMode::kPowerLoss);
+      witness->devices.front()->restore_snapshot(witness_snapshot);
     }
     for (SimulatedNode* node : cluster->list_nodes()) {
       if (snapshots.contains(node->name)) {
@@ -160,7 +192,9 @@ class JointRollbackTest : public LogCorruptionTest {
 
   std::map<std::string, SimulatedDevice::Snapshot> snapshots;
   SimulatedNode* witness = nullptr;
-  bool should_lose_witness = true;  // It would hide the absence of the other evidence.
+  SimulatedDevice::Snapshot witness_snapshot;
+  // It is rolled back too, since it would hide the absence of the other evidence.
+  bool should_lose_witness = true;
 };
 
 TEST_F(JointRollbackTest, DataOfDestageCommandIsServed) {
@@ -344,61 +378,86 @@ TEST_F(JointRollbackTest, RootDetectsTheRollbackWhileTheWitnessIsDown) {
   EXPECT_EQ(get_read_error(0), ErrorCode::kRefused);
 }
 
-// Until the survivor is served, the volume must be refused, so that `volume salvage` accepts it.
 TEST_F(JointRollbackTest, AcceptedRiskServesASurvivorThatIsOlderThanTheRoot) {
   options.host_count = 2;
-  should_lose_witness = false;
   start_and_overwrite_after_snapshots();
-  simulator->run_for(120ms);
-  cluster->crash_node(*mirror, CrashMode::kPowerLoss);
-  cluster->crash_node(*owner, CrashMode::kPowerLoss);
-  owner->devices.front()->restore_snapshot(snapshots[owner->name]);
-  cluster->start_node(*owner);
-  simulator->run_for(10s);
-  admin::v1::RemoveNodeRequest removal;
-  removal.set_name(mirror->name);
-  removal.set_accept_rollback_risk(true);
-  const auto response =
-      run_operation(cluster->call_manager_with_retries(&Manager::remove_node, removal, 20s));
-  ASSERT_OK(response.get_status());
-  cluster->start_node(cluster->add_node(NodeType::kHost, mirror->rack));
-  simulator->run_for(10s);
-  const Result<int> value = run_operation(get_guest(*owner).read_block(0));
-  if (value.is_ok()) {
-    EXPECT_EQ(*value, 1);
-  } else {
-    EXPECT_EQ(value.get_status().get_code(), ErrorCode::kRefused);
-    EXPECT_THAT(read_record().refusal(), testing::HasSubstr("before committed_sequence=2"));
-  }
-  expect_at_least("served_volume_count", value.is_ok() ? 1 : 0, 1,
-                  ExpectedFailure{.regression_limit = 0});
+  ASSERT_OK(write_block(*owner, 0, 3));
+  simulator->run_for(220ms);
+  accept_rolled_back_survivor();
+  EXPECT_EQ(read_block(*owner, 0), 1);
+  // The new log still ends before the sequence that the root had.
+  ASSERT_OK(write_block(*owner, 1, 4));
+  restart_both_hosts();
+  EXPECT_EQ(read_block(*owner, 0), 1);
+  EXPECT_EQ(read_block(*owner, 1), 4);
 }
 
-// The witness receives the write, and returns with an empty device.
-class EmptiedWitnessRun final : public JointRollbackTest {
- public:
-  bool is_rollback_detected(Duration delay) {
-    start_and_overwrite_after_snapshots();
-    simulator->run_for(delay);
-    roll_back_both_hosts(/*should_restart_managers=*/true);
-    const Result<int> value = run_operation(get_guest(*owner).read_block(0));
-    return !value.is_ok() || *value == 2;
-  }
+TEST_F(JointRollbackTest, AcceptedRiskServesTheDestagedWritesThatTheSurvivorLacks) {
+  options.host_count = 2;
+  options.destage_delay = 200ms;
+  start_and_overwrite_after_snapshots();
+  simulator->run_for(600ms);
+  ASSERT_EQ(read_backend_block(0), 2);
+  ASSERT_EQ(read_record().trim_sequence(), 0);
+  accept_rolled_back_survivor();
+  EXPECT_EQ(read_block(*owner, 0), 2);
+  ASSERT_OK(write_block(*owner, 0, 3));
+  ASSERT_OK(run_operation(destage_volume()));
+  EXPECT_EQ(read_backend_block(0), 3);
+}
 
- private:
-  void TestBody() override {}
+// The witness receives the write, and its device is emptied.
+class EmptiedWitnessTest : public JointRollbackTest {
+ protected:
+  void SetUp() override {
+    should_lose_witness = false;
+    start_and_overwrite_after_snapshots();
+    simulator->run_for(20ms);
+  }
 };
 
-TEST(EmptiedWitnessTest, RollbackOfBothCopiesIsDetected) {
-  std::chrono::milliseconds delay = 20ms;
-  for (const std::chrono::milliseconds next_delay : {2000ms, 12000ms, 60000ms}) {
-    if (EmptiedWitnessRun().is_rollback_detected(delay)) {
-      break;
-    }
-    delay = next_delay;
+TEST_F(EmptiedWitnessTest, RollbackOfBothCopiesIsNotServed) {
+  cluster->wipe_node(*witness);
+  roll_back_both_hosts(/*should_restart_managers=*/true);
+  const Future<Result<int>> read = get_guest(*owner).read_block(0);
+  simulator->run_for(20s);
+  EXPECT_FALSE(read.is_ready());
+  EXPECT_THAT(get_problem(), testing::HasSubstr("waits for its witness " + witness->name));
+}
+
+TEST_F(EmptiedWitnessTest, ReturnOfTheDeviceShowsTheRollback) {
+  const SimulatedDevice::Snapshot current = witness->devices.front()->take_snapshot();
+  cluster->wipe_node(*witness);
+  roll_back_both_hosts(/*should_restart_managers=*/true);
+  simulator->run_for(5s);
+  cluster->crash_node(*witness, CrashMode::kPowerLoss);
+  witness->devices.front()->restore_snapshot(current);
+  cluster->start_node(*witness);
+  EXPECT_EQ(get_read_error(0), ErrorCode::kRefused);
+}
+
+TEST_F(EmptiedWitnessTest, AcceptedRiskOutlastsTheReadmissionOfTheWitness) {
+  cluster->wipe_node(*witness);
+  cluster->start_node(*witness);
+  for (SimulatedNode* host : {owner, mirror}) {
+    cluster->crash_node(*host, CrashMode::kPowerLoss);
   }
-  expect_at_most("undetected_rollback_ms", static_cast<double>(delay.count()), 20,
-                 ExpectedFailure{.regression_limit = 12000});
+  remove_host_with_accepted_risk(*witness);
+  admin::v1::UndrainNodeRequest undrain;
+  undrain.set_name(witness->name);
+  ASSERT_TRUE(run_operation(cluster->call_manager(&Manager::undrain_node, undrain, 20s)).is_ok());
+  restart_both_hosts();
+  EXPECT_EQ(read_block(*owner, 0), 2);
+}
+
+TEST_F(EmptiedWitnessTest, IdleOwnerEndsItsDependenceOnTheFormerDevice) {
+  cluster->wipe_node(*witness);
+  cluster->start_node(*witness);
+  simulator->run_for(2s);
+  EXPECT_EQ(get_problem(), "");
+  EXPECT_NE(get_witness_host(*read_record().fragments().rbegin()), "");
+  restart_both_hosts();
+  EXPECT_EQ(read_block(*owner, 0), 2);
 }
 
 TEST_F(JointRollbackTest, RemovedWitnessIsReplaced) {
@@ -487,6 +546,7 @@ class LostWitnessRun final : public JointRollbackTest {
   struct Outcome {
     StoredBytes survivor_bytes;
     StoredBytes witness_bytes;
+    bool has_answer = false;  // Before an operator accepts the risk.
     int read_value = 0;
   };
 
@@ -519,6 +579,10 @@ class LostWitnessRun final : public JointRollbackTest {
     }
     cluster->wipe_node(*witness);
     cluster->start_node(*witness);
+    const Future<Result<int>> read = get_guest(*owner).read_block(0);
+    simulator->run_for(20s);
+    outcome.has_answer = read.is_ready();
+    remove_host_with_accepted_risk(*witness);
     outcome.read_value = read_block(*owner, 0);
     return outcome;
   }
@@ -539,12 +603,12 @@ class LostWitnessRun final : public JointRollbackTest {
   }
 };
 
-// The first run must serve the value 1, which is stale in the second. So no rule of recovery is
-// right in both, unless a commit reaches another machine; see journal/bugs/joint-log-rollback.md.
+// The value 1 is current in the first run and stale in the second, so both need an operator.
 TEST(LostWitnessTest, JointRollbackLeavesTheSurvivorsWithTheBytesOfAPowerLoss) {
   const auto power_loss = LostWitnessRun().execute_run(/*has_rolled_back_write=*/false);
   const auto rollback = LostWitnessRun().execute_run(/*has_rolled_back_write=*/true);
   EXPECT_EQ(power_loss.read_value, 1);
+  EXPECT_FALSE(rollback.has_answer);
   EXPECT_TRUE(power_loss.survivor_bytes == rollback.survivor_bytes);
   EXPECT_FALSE(power_loss.witness_bytes == rollback.witness_bytes);
 }
