@@ -123,7 +123,7 @@ absent, so recovery waits for its return or for `--accept-rollback-risk`. `Empti
 | Further change | Reason |
 |---|---|
 | A running owner opens a new fragment within 2 s, and the health is degraded until then | An idle volume would otherwise need an operator at its next two crashes |
-| A host with a failed device is not chosen, and is given up without a successor | The same, in a cluster of three hosts |
+| A silent partner or one with a failed device is not chosen, and is given up without a successor | The first version named a silent host's registered device. In seeds 74 and 78 that was a duplicate's, which never returned |
 | Recovery does not wait for the witness if the root already refuses the log | A salvage needs the refusal |
 | The removal deletes the witness from the fragment | An emptied host is readmitted at once, perhaps before the recovery has seen its removal |
 | A restore translates the generation, and a drain takes no mark from another device | The same rule |

@@ -24,6 +24,7 @@ struct HostOptions {
   std::function<void()> on_device_recovery;
   // See RpcClient. It outlives the shard.
   Network* streaming_network = nullptr;
+  JournalFile* usage_file = nullptr;  // See UsageJournal. It outlives the shard.
 };
 
 }  // namespace twinblk

@@ -7,6 +7,7 @@
 
 #include "host/device/cache_device.h"
 #include "host/mirror/log_scrubber.h"
+#include "host/orphaned_guests.h"
 #include "host/snapshot/snapshot_exporter.h"
 #include "host/transfer/transfer_service.h"
 #include "host/volume/volume_registry.h"
@@ -123,6 +124,7 @@ class RunningHostShard final : public HostShard {
     planned_stop_ = {};
     startup_ = {};
     scrub_ = {};
+    orphaned_guests_ = {};
     server_.reset();
     snapshot_exporter_.reset();
     registry_.reset();
@@ -201,7 +203,8 @@ class RunningHostShard final : public HostShard {
                   server_->get_access_table().raise_version(to_integer(volume_id),
                                                             to_integer(epoch));
                   registry_->release_lease_below(volume_id, epoch);
-                }});
+                },
+            .usage_journal = &usage_journal_});
     proto::Copy identity;
     identity.set_host(shard.node_name);
     identity.set_incarnation(shard.incarnation);
@@ -226,6 +229,9 @@ class RunningHostShard final : public HostShard {
     image_cache_->register_methods(*server_);
     registry_->register_methods(*server_);
     snapshot_exporter_.emplace(*context_).register_methods(*server_);
+    if (shard.shard_index == 0) {
+      orphaned_guests_ = fail_orphaned_guests(*context_, export_factory);
+    }
   }
 
   EventLoop& loop_;
@@ -239,6 +245,7 @@ class RunningHostShard final : public HostShard {
   CapabilityFetcher capability_fetcher_;
   HostBackend& backend_;
   HostDirectory directory_;
+  UsageJournal usage_journal_{loop_, options_.usage_file};
   std::optional<CopyService> copy_service_;
   std::optional<ImageCache> image_cache_;
   std::optional<TransferService> transfer_service_;
@@ -248,6 +255,7 @@ class RunningHostShard final : public HostShard {
   std::optional<RpcServer> server_;
   bool is_stopping_ = false;
   Future<> scrub_;
+  Future<> orphaned_guests_;
   Future<> planned_stop_;
   Future<> startup_;
   Future<> restarts_;

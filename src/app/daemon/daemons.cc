@@ -247,12 +247,17 @@ Future<Status> serve_host_shard(const HostConfig& config, const ShardedNode& nod
                                      config.endurance_bytes != 0
                                          ? node.divide_among_shards(config.endurance_bytes)
                                          : kDefaultDriveWriteCount * device->get_size_bytes());
-  SocketExportFactory export_factory(loop, config.socket_directory, config.socket_group);
+  SocketExportFactory export_factory(loop, config.node.name, config.socket_directory,
+                                     config.socket_group);
   HostOptions options = config.options;
   options.on_device_recovery = restart_for_recovered_device;
   const auto journal_file = node.open_journal(loop, shard_index);
   CO_RETURN_IF_ERROR(journal_file);
   options.shard = node.make_shard_options(shard_index, **journal_file);
+  // The host serves without it.
+  const auto usage_file = open_journal_file(
+      loop, node.get_state_directory() / fmt::format("usage-{}.journal", shard_index));
+  options.usage_file = usage_file.is_ok() ? usage_file->get() : nullptr;
   const std::unique_ptr<ClusterBinding> cluster_binding = node.create_cluster_binding(loop);
   options.shard.cluster_binding = cluster_binding.get();
   const proto::MachineIdentity machine = read_machine_identity(config.socket_directory);

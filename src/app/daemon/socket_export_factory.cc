@@ -34,6 +34,28 @@ struct CombinedExport final : Export {
   std::unique_ptr<Export> vhost_user;
 };
 
+class EndedVolume final : public BlockVolume {
+ public:
+  explicit EndedVolume(std::uint64_t size_bytes) : size_bytes_(size_bytes) {}
+
+  std::uint64_t get_size_bytes() const override { return size_bytes_; }
+  Future<Result<BufferList>> read(ByteRange /*range*/) override { co_return error_; }
+  Future<Status> write(std::uint64_t /*offset*/, Buffer /*data*/) override { co_return error_; }
+  Future<Status> write_zeroes(ByteRange /*range*/) override { co_return error_; }
+  Future<Result<std::vector<ByteRange>>> find_allocated_ranges(ByteRange /*range*/) override {
+    co_return error_;
+  }
+
+ private:
+  const Status error_{ErrorCode::kFenced, "the export has ended"};
+  std::uint64_t size_bytes_;
+};
+
+std::optional<vhost_user::FrontendRecord> load_guest_record(const EarlierGuest& guest) {
+  return vhost_user::load_frontend_record(guest.socket_path +
+                                          std::string(vhost_user::kFrontendRecordSuffix));
+}
+
 }  // namespace
 
 std::string make_socket_path(const std::filesystem::path& directory, const ExportName& name,
@@ -78,8 +100,9 @@ Result<std::unique_ptr<Export>> SocketExportFactory::create_export(const ExportN
     return create_nbd_server(loop_, *std::move(listener), name.volume_name, volume);
   }
   const auto connections = std::make_shared<ConnectionGroup>();
-  auto vhost_user = create_vhost_user_server(loop_, get_vhost_user_socket_path(name),
-                                             name.volume_name, volume, connections, group_);
+  auto vhost_user =
+      create_vhost_user_server(loop_, get_vhost_user_socket_path(name), name.volume_name, volume,
+                               connections, group_, make_export_label(name.instance));
   RETURN_IF_ERROR(vhost_user);
   auto result = std::make_unique<CombinedExport>();
   result->connections = connections;
@@ -87,6 +110,47 @@ Result<std::unique_ptr<Export>> SocketExportFactory::create_export(const ExportN
       create_nbd_server(loop_, *std::move(listener), name.volume_name, volume, connections);
   result->vhost_user = *std::move(vhost_user);
   return result;
+}
+
+std::vector<EarlierGuest> SocketExportFactory::list_earlier_guests() const {
+  const std::string prefix = make_export_label("");
+  std::vector<EarlierGuest> guests;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory_, error), end; entry != end;
+       entry.increment(error)) {
+    if (entry->path().extension() != vhost_user::kFrontendRecordSuffix) {
+      continue;
+    }
+    if (const auto record = vhost_user::load_frontend_record(entry->path());
+        record && record->export_label.starts_with(prefix)) {
+      guests.push_back(
+          {directory_ / entry->path().stem(), record->export_label.substr(prefix.size())});
+    }
+  }
+  return guests;
+}
+
+bool SocketExportFactory::is_guest_waiting(const EarlierGuest& guest) const {
+  return ::access(guest.socket_path.c_str(), F_OK) != 0 && load_guest_record(guest);
+}
+
+Future<> SocketExportFactory::fail_guest_requests(EarlierGuest guest) {
+  constexpr Duration kPollInterval = std::chrono::milliseconds(200);
+  const std::optional<vhost_user::FrontendRecord> record = load_guest_record(guest);
+  EndedVolume volume(record ? record->guest_size_bytes : 0);
+  const auto server = create_vhost_user_server(
+      loop_, guest.socket_path, std::filesystem::path(guest.socket_path).filename(), volume,
+      std::make_shared<ConnectionGroup>(), group_, make_export_label(guest.instance));
+  if (!server.is_ok()) {
+    co_return;
+  }
+  while (!(*server)->has_dependent_guest() && load_guest_record(guest)) {
+    co_await loop_.sleep_for(kPollInterval);
+  }
+  (*server)->notify_end();
+  while ((*server)->has_dependent_guest()) {
+    co_await loop_.sleep_for(kPollInterval);
+  }
 }
 
 std::string SocketExportFactory::get_vhost_user_socket_path(const ExportName& name) const {

@@ -31,17 +31,26 @@ void remove_stale_export_sockets(const std::filesystem::path& directory);
 // Serves each volume over NBD and vhost-user, on a Unix socket for each, on the thread of `loop`.
 class SocketExportFactory final : public ExportFactory {
  public:
-  SocketExportFactory(UringEventLoop& loop, std::filesystem::path directory,
+  SocketExportFactory(UringEventLoop& loop, std::string host, std::filesystem::path directory,
                       std::optional<gid_t> group)
-      : loop_(loop), directory_(std::move(directory)), group_(group) {}
+      : loop_(loop), host_(std::move(host)), directory_(std::move(directory)), group_(group) {}
 
   Result<std::unique_ptr<Export>> create_export(const ExportName& name,
                                                 BlockVolume& volume) override;
   std::string get_nbd_socket_path(const ExportName& name) const override;
   std::string get_vhost_user_socket_path(const ExportName& name) const override;
+  std::vector<EarlierGuest> list_earlier_guests() const override;
+  bool is_guest_waiting(const EarlierGuest& guest) const override;
+  Future<> fail_guest_requests(EarlierGuest guest) override;
 
  private:
+  // For FrontendRecord::export_label. Hosts may share the directory.
+  std::string make_export_label(const std::string& instance) const {
+    return host_ + "/" + instance;
+  }
+
   UringEventLoop& loop_;
+  std::string host_;
   std::filesystem::path directory_;
   std::optional<gid_t> group_;
 };

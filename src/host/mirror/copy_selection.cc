@@ -80,21 +80,28 @@ std::vector<std::string> choose_hosts(const CopyClient& client, const CopySelect
   return chosen;
 }
 
-// Prefers a partner that answered, and then one in a third rack. Skips one whose device has failed.
-std::string choose_witness(const CopyClient& client, const std::vector<proto::Copy>& copies,
-                           const CopyReports& reports) {
+// Prefers a third rack. A partner must have answered with a working device, since the registered
+// one of a silent host may never return. The hosts of this rack are normally not probed.
+void choose_witness(const CopyClient& client, std::vector<proto::Copy>& copies,
+                    const CopyReports& reports) {
   const HostDirectory& directory = client.get_directory();
   std::vector<std::string> hosts =
       list_witness_candidates(directory, copies[0].host(), copies[1].host());
   std::erase_if(hosts, [&](const std::string& host) {
-    return reports.contains(host) && reports.at(host).body.is_device_failed();
+    return reports.contains(host) ? reports.at(host).body.is_device_failed()
+                                  : std::ranges::count(directory.get_partners(), host) > 0;
   });
   const auto best = std::ranges::max_element(hosts, {}, [&](const std::string& host) {
     return std::pair(reports.contains(host),
                      directory.are_in_different_racks(host, copies[0].host()) &&
                          directory.are_in_different_racks(host, copies[1].host()));
   });
-  return best == hosts.end() ? std::string() : *best;
+  if (best != hosts.end()) {
+    copies.back().set_witness_host(*best);
+    copies.back().set_witness_device_generation(reports.contains(*best)
+                                                    ? reports.at(*best).body.device_generation()
+                                                    : client.get_registered_generation(*best));
+  }
 }
 
 // Probes hosts in the background, and shows each answer as it arrives.
@@ -122,6 +129,8 @@ class BackgroundProbe {
     }
     reports.merge(answers_);
   }
+
+  const CopyReports& get_answers() const { return answers_; }
 
  private:
   Future<> probe_host(std::string host) {
@@ -174,9 +183,7 @@ std::vector<proto::Copy> choose_copies(const CopyClient& client, const CopySelec
   if (copies.size() != 2) {
     copies.clear();
   } else if (selection.retained_hosts.empty()) {
-    const std::string witness = choose_witness(client, copies, reports);
-    copies.back().set_witness_host(witness);
-    copies.back().set_witness_device_generation(client.get_registered_generation(witness));
+    choose_witness(client, copies, reports);
   }
   return copies;
 }
@@ -199,8 +206,30 @@ Future<std::vector<proto::Copy>> select_copies(const CopyClient& client, CopySel
       avoided_probe.start_probe(host);
     }
   }
-  CopyReports reports =
-      co_await client.probe_hosts(std::move(hosts), is_sufficient, kProbeGracePeriod);
+  CopyReports early_reports;
+  CopyClient::Predicate record_reports = [&](const CopyReports& reports) {
+    early_reports = reports;
+    return is_sufficient(reports);
+  };
+  Future<CopyReports> probe =
+      client.probe_hosts(std::move(hosts), std::move(record_reports), kProbeGracePeriod);
+  // Writes are stalled, so a host that has failed earlier is better than the wait for a silent one.
+  while (!probe.is_ready() && !selection.suspect_hosts.empty() &&
+         selection.avoided_hosts != selection.suspect_hosts) {
+    Future<> timer = client.get_loop().sleep_for(kProbeGracePeriod);
+    co_await wait_for_any(probe, timer);
+    CopyReports answers = early_reports;
+    answers.insert(avoided_probe.get_answers().begin(), avoided_probe.get_answers().end());
+    const std::vector<std::string> chosen = choose_hosts(client, selection, answers);
+    const auto is_unsuitable = [&](const std::string& host) {
+      return selection.suspect_hosts.contains(host) || is_draining_mirror(client, host);
+    };
+    if (!probe.is_ready() && !is_sufficient(early_reports) && chosen.size() == 2 &&
+        std::ranges::none_of(chosen, is_unsuitable)) {
+      co_return choose_copies(client, selection, answers);
+    }
+  }
+  CopyReports reports = co_await probe;
   if (!selection.avoided_hosts.empty() && !is_sufficient(reports)) {
     co_await avoided_probe.complete_reports(selection, reports);
   }

@@ -16,6 +16,8 @@ struct CopySelection {
   std::vector<std::string> retained_hosts;  // Copies that the fragment already has.
   std::set<std::string> preferred_hosts;    // Chosen before any other partner.
   std::set<std::string> avoided_hosts;      // Chosen only if no other host answers.
+  // The avoided hosts that fail now. If there are some, the others are preferred to a silent host.
+  std::set<std::string> suspect_hosts;
   // Draining hosts that already have a copy. They are no partners, but a last resort.
   std::set<std::string> fallback_hosts;
   std::set<std::string> excluded_hosts;  // select_copies() does not probe them.

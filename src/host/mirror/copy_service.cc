@@ -302,7 +302,9 @@ CopyService::Reply<proto::RenewLeaseResponse> CopyService::handle_request(
   VolumeState& state = volumes_[volume_id];
   state.last_contact_time = loop_.get_time();
   state.lease_expiry = state.last_contact_time + kLeasePeriod;
-  state.usage = request.body.usage();
+  if (options_.usage_journal != nullptr) {
+    options_.usage_journal->record_report(volume_id, request.body.usage());
+  }
   const BudgetAllocator::Claim claim{request.body.paid_iops(), request.body.is_local(),
                                      state.lease_expiry, request.body.dirty_bytes()};
   const BudgetAllocator::Grant grant = budgets_.grant_budget(
@@ -370,7 +372,9 @@ CopyService::Reply<proto::CopyReport> CopyService::handle_request(
   // I6: an earlier process may have granted a lease just before this one started.
   const TimePoint expiry = std::max({now, state.lease_expiry, start_time_ + kLeasePeriod});
   report.set_lease_remaining_ns(static_cast<std::uint64_t>((expiry - now).count()));
-  *report.mutable_usage() = state.usage;
+  if (options_.usage_journal != nullptr) {
+    *report.mutable_usage() = options_.usage_journal->find_report(volume_id);
+  }
   options_.release_lease(volume_id, lease_epoch);
   if (log_.is_ok()) {
     describe_contents(volume_id, report);

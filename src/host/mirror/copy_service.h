@@ -13,6 +13,7 @@
 #include "host/log/write_log.h"
 #include "host/mirror/copy_delays.h"
 #include "host/mirror/record_receiver.h"
+#include "host/mirror/usage_journal.h"
 #include "io/loop/event_loop.h"
 #include "proto/control.pb.h"
 #include "proto/mirror.pb.h"
@@ -42,6 +43,7 @@ struct CopyServiceOptions {
   std::function<Future<>(std::uint64_t cost_bytes)> reserve_space;
   // Must stop this shard's use of any lease below `epoch` before it returns.
   std::function<void(VolumeId volume_id, Epoch epoch)> release_lease;
+  UsageJournal* usage_journal = nullptr;  // It outlives the service. Null only in tests.
 };
 
 // A new record names the receiver's process, and a repair the sender's lease.
@@ -120,7 +122,6 @@ class CopyService {
     std::string stopping_host;
     TimePoint restart_deadline;
     std::optional<RecordKey> committed_end;
-    proto::UsageReport usage;
   };
 
   bool has_stalled_reads() const;

@@ -114,6 +114,11 @@ bool FragmentSupervisor::is_drain_target(const std::vector<proto::Copy>& copies,
   }
   const auto order = count_draining_mirrors(scope_.copies, copies) <=>
                      count_draining_mirrors(scope_.copies, open->copies());
+  // A failed witness without a successor is no reason to open a fragment on a draining mirror.
+  if (std::is_eq(order) && has_draining_mirror() && copies.back().witness_host().empty() &&
+      !scope_.copies.get_directory().is_draining(writer_witness_)) {
+    return false;
+  }
   const bool has_other_witness =
       copies.back().witness_host() != get_witness_host(*open) ||
       get_witness_host(*open) != writer_witness_ ||
@@ -192,6 +197,7 @@ CopySelection FragmentSupervisor::make_selection() {
   if (selection.avoided_hosts.size() == 2) {
     selection.avoided_hosts.erase(scope_.copies.get_local_host());
   }
+  selection.suspect_hosts = selection.avoided_hosts;
   for (const auto& [host, time] : failure_times_) {
     selection.avoided_hosts.insert(host);
   }

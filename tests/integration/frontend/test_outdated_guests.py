@@ -1,17 +1,18 @@
 """vhost-user guests whose export has ended, or whose volume grew while they did not run."""
 
-from contextlib import nullcontext
+import signal
 
 import pytest
 
 from guest import Guest
-from known_bugs import expect_known_bug
 from local_cluster import GIB, MIB, LocalCluster, wait_until
 from migrating_guest import MigratingGuest, MonitoredGuest
 from test_paused_guest import read_disk_size
 
 
-@pytest.mark.parametrize("event", ["none", "deletion", "later_export", "restart"])
+@pytest.mark.parametrize(
+    "event", ["none", "deletion", "later_export", "restart", "deletion_and_planned_restart"]
+)
 def test_requests_of_a_fenced_guest_fail(cluster: LocalCluster, event: str) -> None:
     volume = cluster.create_volume(64 * MIB).attach("host0")
     with Guest(volume.qemu_vhost_user_arguments) as guest:
@@ -19,9 +20,13 @@ def test_requests_of_a_fenced_guest_fail(cluster: LocalCluster, event: str) -> N
         log_path = cluster.directory / "host0/node.log"
         wait_until(lambda: "attachment to this host has ended" in log_path.read_text(),
                    "host0 has ended the export")
-        if event == "deletion":
+        if event.startswith("deletion"):
             volume.detach()
             volume.delete()
+        if event == "deletion_and_planned_restart":
+            cluster.signal_nodes(["host0"], signal.SIGTERM)
+            wait_until(lambda: cluster.get_pids()["host0"] is None, "host0 has stopped")
+            cluster.start_node("host0")
         elif event == "later_export":
             volume.attach("host0", "--force")
             volume.detach()
@@ -31,10 +36,7 @@ def test_requests_of_a_fenced_guest_fail(cluster: LocalCluster, event: str) -> N
         guest.run_command("sleep 2; touch /tmp/failed; "
                           "(dd if=/dev/vda of=/dev/null count=1 iflag=direct || "
                           "echo yes >/tmp/failed) >/dev/null 2>&1 & true")
-        is_known_bug = event == "restart"
-        with expect_known_bug("restart_hangs_fenced_guest") if is_known_bug else nullcontext():
-            wait_until(lambda: "yes" in guest.run_command("cat /tmp/failed"), "the read fails",
-                       3 if is_known_bug else 60)
+        wait_until(lambda: "yes" in guest.run_command("cat /tmp/failed"), "the read fails", 60)
 
 
 def test_paused_guest_sees_growth_after_two_migrations(

@@ -1,6 +1,5 @@
 // How long writes wait for the selection of a new mirror.
 
-#include "support/checkers/targets/target_check.h"
 #include "support/cluster/scripted_fixture.h"
 
 namespace twinblk {
@@ -37,9 +36,7 @@ TEST_F(MirrorSelectionTest, AnotherSilentHostDoesNotDelayTheReplacement) {
   cluster->set_paused(find_current_mirror(), true);
   const Duration start_time = simulator->get_elapsed_time();
   ASSERT_OK(write_block(*owner, 0, 2));
-  expect_at_most("write_stall_ms",
-                 static_cast<double>((simulator->get_elapsed_time() - start_time) / 1ms), 200,
-                 ExpectedFailure{.regression_limit = 1250});
+  EXPECT_LT((simulator->get_elapsed_time() - start_time) / 1ms, 200);
 }
 
 }  // namespace

@@ -1,6 +1,5 @@
 // The usage counts of a crashed host reach etcd through the other copy of its log.
 
-#include "support/checkers/targets/target_check.h"
 #include "support/cluster/scripted_fixture.h"
 
 namespace twinblk {
@@ -50,8 +49,18 @@ TEST_F(UsageRecoveryTest, CountsSurviveTheCrashOfBothHosts) {
     cluster->start_node(*host);
   }
   simulator->run_for(15s);
-  expect_at_least("counted_write_bytes", static_cast<double>(read_record().usage().write_bytes()),
-                  2 * kBlockSize, ExpectedFailure{.regression_limit = kBlockSize});
+  EXPECT_EQ(read_record().usage().write_bytes(), 2 * kBlockSize);
+}
+
+TEST_F(UsageRecoveryTest, CountsAreAddedOnceAfterRepeatedPowerLosses) {
+  simulator->run_for(10s);
+  for (int count = 0; count < 2; ++count) {
+    for (SimulatedNode* node : cluster->list_nodes()) {
+      cluster->crash_node(*node, CrashMode::kPowerLoss);
+      cluster->start_node(*node);
+    }
+    expect_exact_counts();
+  }
 }
 
 }  // namespace

@@ -447,6 +447,10 @@ Future<Status> SimulatedCluster::start_host_shard(SimulatedNode& node, ShardOpti
   HostOptions options{.shard = shard,
                       .destage_delay = options_.destage_delay,
                       .recent_data_bytes = options_.recent_data_bytes};
+  options.usage_file = process.journal_files
+                           .emplace_back(std::make_unique<SimulatedJournalFile>(
+                               process.loop, node.usage_files[shard.shard_index]))
+                           .get();
   if (options_.adjust_host_options) {
     options_.adjust_host_options(options);
   }
@@ -550,6 +554,7 @@ void SimulatedCluster::wipe_node(SimulatedNode& node) {
     device->wipe_contents();
   }
   std::ranges::fill(node.journals, std::string());
+  node.usage_files.clear();
   node.has_corrupt_device = false;
   node.damaged_blocks.clear();
 }

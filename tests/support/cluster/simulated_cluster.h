@@ -77,8 +77,9 @@ struct SimulatedNode {
   // While set, a failed start is followed by a device replacement and is no violation.
   bool has_corrupt_device = false;
   std::map<SimulatedDevice*, std::set<std::uint64_t>> damaged_blocks;  // Since the last wipe.
-  std::vector<std::string> journals;     // The metadata journal of each shard.
-  std::shared_ptr<NodeProcess> process;  // Null while stopped.
+  std::vector<std::string> journals;                 // The metadata journal of each shard.
+  std::map<std::uint32_t, std::string> usage_files;  // By shard index.
+  std::shared_ptr<NodeProcess> process;              // Null while stopped.
   // In its certificate and configuration. Only a duplicate's differs from `name`.
   std::string configured_name = name;
   std::string machine_id = name;  // A clone of the system disk has that of its original.

@@ -14,9 +14,11 @@ constexpr Duration kReconnectTimeout = std::chrono::seconds(10);
 
 }  // namespace
 
-FrontendArbiter::FrontendArbiter(EventLoop& loop, const std::filesystem::path& socket_path)
+FrontendArbiter::FrontendArbiter(EventLoop& loop, const std::filesystem::path& socket_path,
+                                 std::string export_label)
     : loop_(loop),
       record_path_(socket_path.native() + std::string(kFrontendRecordSuffix)),
+      export_label_(std::move(export_label)),
       start_time_(loop.get_time()),
       absent_(load_frontend_record(record_path_)) {
   expiry_ = expire_absent_frontend();
@@ -49,6 +51,7 @@ void FrontendArbiter::remove_record() { unlink(record_path_.c_str()); }
 
 void FrontendArbiter::store_record() {
   FrontendRecord record = last_served_->record;
+  record.export_label = export_label_;
   record.has_started_rings = served_ring_count_ > 0;
   // A running device negotiates again, and the record does not follow its memory table.
   if (record.has_started_rings) {

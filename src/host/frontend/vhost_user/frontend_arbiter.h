@@ -28,7 +28,8 @@ struct Frontend : internal::ListHook {
 // of them or left. A restart of the host does not end its turn.
 class FrontendArbiter {
  public:
-  FrontendArbiter(EventLoop& loop, const std::filesystem::path& socket_path);
+  FrontendArbiter(EventLoop& loop, const std::filesystem::path& socket_path,
+                  std::string export_label);
 
   void add_frontend(Frontend& frontend);
   // Call it if the connection has closed, and not if the server is destroyed.
@@ -71,6 +72,7 @@ class FrontendArbiter {
 
   EventLoop& loop_;
   const std::filesystem::path record_path_;
+  const std::string export_label_;
   const TimePoint start_time_;
   // The frontend of the host's previous process, until it is served again or has exited.
   std::optional<FrontendRecord> absent_;

@@ -198,8 +198,13 @@ void FrontendConnection::change_setting(SettingSlot slot, Setting setting) {
 
 ReplyResult FrontendConnection::apply_message(const Message& message) {
   switch (message.header.type) {
-    case kGetFeatures:
-      return answer_query(message, kFeatures);
+    case kGetFeatures: {
+      // Without kProtocolStatus, nothing could block the restore of a guest whose dirty log was
+      // lost. QEMU asks again after the negotiation, and then refuses to save or migrate the VM.
+      const bool is_restore_unsafe =
+          has_protocol_feature(kProtocolSharedLog) && !has_protocol_feature(kProtocolStatus);
+      return answer_query(message, is_restore_unsafe ? kFeatures & ~kFeatureLogAll : kFeatures);
+    }
     case kGetProtocolFeatures:
       return answer_query(message, kProtocolFeatures);
     case kGetQueueCount:

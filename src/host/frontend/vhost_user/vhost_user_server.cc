@@ -13,20 +13,21 @@ constexpr std::size_t kMaxConnectionCount = 8;
 class Server final : public Export {
  public:
   Server(UringEventLoop& loop, const std::filesystem::path& socket_path, std::string volume_name,
-         BlockVolume& volume, std::shared_ptr<ConnectionGroup> group)
+         BlockVolume& volume, std::shared_ptr<ConnectionGroup> group, std::string export_label)
       : shared_{.loop = loop,
                 .volume = volume,
                 .volume_name = std::move(volume_name),
                 .socket_path = std::filesystem::absolute(socket_path),
                 .group = std::move(group),
-                .arbiter{loop, socket_path}} {
+                .arbiter{loop, socket_path, std::move(export_label)}} {
     volume.set_guest_size_bytes(shared_.arbiter.get_earlier_guest_size_bytes());
     if (shared_.arbiter.has_absent_owner()) {
       connections_.add_task(track_overwrites());
     }
   }
   ~Server() override {
-    if (shared_.has_ended) {
+    // The host's next process needs the record to fail a remaining guest's requests.
+    if (shared_.has_ended && connection_count_ == 0) {
       shared_.arbiter.remove_record();
     }
   }
@@ -95,16 +96,14 @@ class Server final : public Export {
 
 namespace twinblk {
 
-Result<std::unique_ptr<Export>> create_vhost_user_server(UringEventLoop& loop,
-                                                         const std::filesystem::path& socket_path,
-                                                         std::string volume_name,
-                                                         BlockVolume& volume,
-                                                         std::shared_ptr<ConnectionGroup> group,
-                                                         std::optional<gid_t> socket_group) {
+Result<std::unique_ptr<Export>> create_vhost_user_server(
+    UringEventLoop& loop, const std::filesystem::path& socket_path, std::string volume_name,
+    BlockVolume& volume, std::shared_ptr<ConnectionGroup> group, std::optional<gid_t> socket_group,
+    std::string export_label) {
   RETURN_IF_ERROR(vhost_user::start_unmapping_thread());
   install_mapped_copy_handler();
-  auto server = std::make_unique<vhost_user::Server>(loop, socket_path, std::move(volume_name),
-                                                     volume, std::move(group));
+  auto server = std::make_unique<vhost_user::Server>(
+      loop, socket_path, std::move(volume_name), volume, std::move(group), std::move(export_label));
   RETURN_IF_ERROR(server->start_listening(socket_path, socket_group));
   return server;
 }

@@ -90,6 +90,9 @@ std::optional<FrontendRecord> load_frontend_record(const std::filesystem::path& 
   if (!file || (record.pid != 0 && !record.is_process_running())) {
     return std::nullopt;
   }
+  if (std::string keyword; file >> keyword && keyword == "export") {
+    file >> record.export_label;
+  }
   return record;
 }
 
@@ -105,6 +108,9 @@ Status store_frontend_record(const std::filesystem::path& path, const FrontendRe
   for (const auto& [region, device, inode] : record.regions) {
     text += fmt::format("{} {} {} {} {} {}\n", region.guest_address, region.size_bytes,
                         region.frontend_address, region.file_offset, device, inode);
+  }
+  if (!record.export_label.empty()) {
+    text += fmt::format("export {}\n", record.export_label);
   }
   return write_contents(file.get(), path, text);
 }

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -35,6 +36,7 @@ struct FrontendRecord {
   bool has_started_rings = false;
   std::uint64_t guest_size_bytes = 0;  // What the guest was told; zero if that is unknown.
   std::vector<FileRegion> regions;
+  std::string export_label;  // Identifies the export, without white space. It may be empty.
 };
 
 // Sets only the process.
