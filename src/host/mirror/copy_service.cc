@@ -302,7 +302,9 @@ CopyService::Reply<proto::RenewLeaseResponse> CopyService::handle_request(
   VolumeState& state = volumes_[volume_id];
   state.last_contact_time = loop_.get_time();
   state.lease_expiry = state.last_contact_time + kLeasePeriod;
-  state.usage = request.body.usage();
+  if (options_.usage_journal != nullptr) {
+    options_.usage_journal->record_report(volume_id, request.body.usage());
+  }
   const BudgetAllocator::Claim claim{request.body.paid_iops(), request.body.is_local(),
                                      state.lease_expiry, request.body.dirty_bytes()};
   const BudgetAllocator::Grant grant = budgets_.grant_budget(
@@ -370,7 +372,9 @@ CopyService::Reply<proto::CopyReport> CopyService::handle_request(
   // I6: an earlier process may have granted a lease just before this one started.
   const TimePoint expiry = std::max({now, state.lease_expiry, start_time_ + kLeasePeriod});
   report.set_lease_remaining_ns(static_cast<std::uint64_t>((expiry - now).count()));
-  *report.mutable_usage() = state.usage;
+  if (options_.usage_journal != nullptr) {
+    *report.mutable_usage() = options_.usage_journal->find_report(volume_id);
+  }
   options_.release_lease(volume_id, lease_epoch);
   if (log_.is_ok()) {
     describe_contents(volume_id, report);
@@ -490,6 +494,12 @@ CopyService::Reply<proto::EmptyResponse> CopyService::handle_request(
   CO_RETURN_IF_ERROR(get_health_status());
   if (mark.volume_id == VolumeId{0}) {
     co_return make_error(ErrorCode::kInvalidArgument, "a commit mark cannot have volume_id=0");
+  }
+  if (const std::uint64_t generation = request.body.device_generation();
+      generation != 0 && generation != options_.device_generation) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "the witness has device_generation={}, expected {}",
+                         options_.device_generation, generation);
   }
   CO_RETURN_IF_ERROR(validate_epoch(mark.volume_id, mark.epoch));
   (*log_)->raise_commit_mark(mark);
