@@ -1,1 +1,2 @@
-add_component(stripe_root LIBRARIES twinblk_stripe TEST_LIBRARIES twinblk_qos twinblk_simulation)
+add_component(stripe_root LIBRARIES twinblk_metadata twinblk_stripe
+  TEST_LIBRARIES twinblk_qos twinblk_simulation)

@@ -35,18 +35,31 @@ bool contains_range(const DriveStore& drive, DeletedRange range) {
   return stored && stored->first_id <= range.first_id;
 }
 
-void encode_range(DeletedRange range, proto::DeletedVolumeRange& message) {
-  message.set_first_volume_id(range.first_id);
-  message.set_last_volume_id(range.last_id);
+bool is_stored_range(const ServerContext& context, DeletedRange range) {
+  return std::ranges::any_of(
+      context.drives, [range](const auto& entry) { return contains_range(*entry.second, range); });
 }
 
-std::vector<DeletedRange> decode_ranges(
-    const google::protobuf::RepeatedPtrField<proto::DeletedVolumeRange>& messages) {
-  std::vector<DeletedRange> ranges;
-  for (const proto::DeletedVolumeRange& message : messages) {
-    ranges.push_back({message.first_volume_id(), message.last_volume_id()});
-  }
-  return ranges;
+// Returns the parts of another server's `ranges` that this shard knows or a manager confirms.
+Future<std::vector<DeletedRange>> select_true_ranges(ServerContext& context,
+                                                     std::vector<DeletedRange> ranges) {
+  std::vector<DeletedRange> claims;
+  std::erase_if(ranges, [&](DeletedRange range) {
+    if (is_stored_range(context, range)) {
+      return false;
+    }
+    claims.push_back(range);
+    return true;
+  });
+  const std::vector<DeletedRange> confirmed = co_await confirm_deletions(context, claims);
+  ranges.insert(ranges.end(), confirmed.begin(), confirmed.end());
+  co_return ranges;
+}
+
+bool contains_id(const std::vector<DeletedRange>& ranges, std::uint64_t volume_id) {
+  return std::ranges::any_of(ranges, [volume_id](DeletedRange range) {
+    return range.first_id <= volume_id && volume_id <= range.last_id;
+  });
 }
 
 // Joins the first of `ranges` with the stored ones that they touch, as far as one update can.
@@ -93,6 +106,32 @@ std::optional<DeletedRange> find_deleted_range(const DriveStore& drive, std::uin
 
 bool is_volume_deleted(const DriveStore& drive, std::uint64_t volume_id) {
   return contains_range(drive, {volume_id, volume_id});
+}
+
+Future<> erase_unconfirmed_tombstones(ServerContext& context,
+                                      google::protobuf::RepeatedPtrField<proto::RootSlot>& slots) {
+  const auto is_claim = [](const proto::RootSlot& slot) {
+    return Epoch{slot.fence_epoch()} == kTombstoneEpoch;
+  };
+  std::vector<DeletedRange> ranges;
+  for (const proto::RootSlot& slot : slots) {
+    if (is_claim(slot)) {
+      ranges.push_back({slot.volume_id(), slot.volume_id()});
+    }
+  }
+  Future<std::vector<DeletedRange>> selection = select_true_ranges(context, std::move(ranges));
+  ranges = co_await selection;
+  const auto is_unconfirmed = [&](const proto::RootSlot& slot) {
+    return is_claim(slot) && !contains_id(ranges, slot.volume_id());
+  };
+  slots.erase(std::remove_if(slots.begin(), slots.end(), is_unconfirmed), slots.end());
+}
+
+Future<bool> confirm_deletion(ServerContext& context, std::uint64_t volume_id) {
+  std::vector<DeletedRange> ranges(1, DeletedRange{volume_id, volume_id});
+  Future<std::vector<DeletedRange>> selection = select_true_ranges(context, std::move(ranges));
+  ranges = co_await selection;
+  co_return !ranges.empty();
 }
 
 proto::RootSlot make_tombstone_slot(std::uint64_t volume_id) {
@@ -226,7 +265,8 @@ Future<Status> DeletedVolumes::copy_ranges(DriveStore& drive, DriveId source_id)
   for (std::uint64_t after_volume_id = 0;;) {
     const Result<Listing> listing = co_await fetch_ranges(source_id, after_volume_id, options);
     CO_RETURN_IF_ERROR(listing);
-    Future<Status> addition = add_ranges(drive, listing->ranges, {});
+    const Ranges ranges = co_await select_true_ranges(context_, listing->ranges);
+    Future<Status> addition = add_ranges(drive, ranges, {});
     const Status status = co_await addition;
     if (!status.is_ok() || !listing->has_more) {
       co_return status;
@@ -264,23 +304,23 @@ Future<> DeletedVolumes::exchange_ranges() {
       continue;
     }
     after_volume_id = listing->has_more ? listing->ranges.back().last_id : 0;
-    for (const DeletedRange range : listing->recent_ranges) {
-      if (std::ranges::none_of(context_.drives, [range](const auto& entry) {
-            return contains_range(*entry.second, range);
-          })) {
+    Ranges ranges = co_await select_true_ranges(context_, listing->ranges);
+    const Ranges recent_ranges = co_await select_true_ranges(context_, listing->recent_ranges);
+    for (const DeletedRange range : recent_ranges) {
+      if (!is_stored_range(context_, range)) {
         COUNT_PROBE("stripe_root.deleted_range_learned");
         add_recent_range(range);
       }
     }
     for (const auto& [range, expiry] : recent_ranges_) {
       if (expiry > context_.loop.get_time()) {
-        listing->ranges.push_back(range);
+        ranges.push_back(range);
       }
     }
     // A drive that is slow or fails misses this exchange, and delays no other.
     for (const auto& [drive_id, drive] : context_.drives) {
       if (Future<Status>& exchange = drives_[drive_id].exchange; !exchange.is_pending()) {
-        exchange = add_ranges(*drive, listing->ranges, {});
+        exchange = add_ranges(*drive, ranges, {});
       }
       co_await context_.loop.yield_to_requests();
     }

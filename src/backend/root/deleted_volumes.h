@@ -11,23 +11,22 @@
 #include <vector>
 
 #include "backend/api/server_context.h"
+#include "backend/root/volume_claims.h"
 #include "base/synchronization.h"
 #include "base/task_set.h"
 #include "proto/stripe_root_service.pb.h"
 
 namespace twinblk::stripe {
 
-// Volume ids, each of which has a committed tombstone.
-struct DeletedRange {
-  std::uint64_t first_id = 0;
-  std::uint64_t last_id = 0;
-
-  bool operator==(const DeletedRange&) const = default;
-};
-
 // Returns the first durable range that ends at or above `volume_id`.
 std::optional<DeletedRange> find_deleted_range(const DriveStore& drive, std::uint64_t volume_id);
 bool is_volume_deleted(const DriveStore& drive, std::uint64_t volume_id);
+
+// Erases those of another server's `slots` that have a tombstone's fence, unless a drive of the
+// shard has their volumes' ranges or a manager confirms the deletions.
+Future<> erase_unconfirmed_tombstones(ServerContext& context,
+                                      google::protobuf::RepeatedPtrField<proto::RootSlot>& slots);
+Future<bool> confirm_deletion(ServerContext& context, std::uint64_t volume_id);
 
 // The slot that a replica has after commit_tombstone().
 proto::RootSlot make_tombstone_slot(std::uint64_t volume_id);
@@ -44,8 +43,10 @@ class DeletedVolumes {
   // Atomically replaces the records of up to kMaxReplacedCount deleted volumes, given by volume id
   // and key, with ranges. That needs no free space.
   Future<Status> replace_records(DriveStore& drive, std::map<std::uint64_t, std::string> keys);
-  // Adds every range that `source_id` had before the call.
+  // Adds the ranges that `source_id` had before the call. Those that no manager confirms now follow
+  // by the random exchanges.
   Future<Status> copy_ranges(DriveStore& drive, DriveId source_id);
+  ServerContext& get_context() const { return context_; }
   // Completes when some drive has a new range.
   Future<> wait_for_change() { return changed_.wait(); }
 

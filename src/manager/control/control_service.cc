@@ -7,6 +7,7 @@
 
 #include "io/tls/peer_revocations.h"
 #include "manager/control/capability_issuer.h"
+#include "manager/control/deletion_confirmation.h"
 #include "manager/control/lease_updater.h"
 #include "manager/control/stored_objects.h"
 #include "manager/conversion/converter.h"
@@ -41,6 +42,7 @@ template <typename Request>
 constexpr bool kIsServedFromCache = std::is_same_v<Request, proto::SyncHostRequest> ||
                                     std::is_same_v<Request, proto::GetNodeRequest> ||
                                     std::is_same_v<Request, proto::FindDeletedVolumesRequest> ||
+                                    std::is_same_v<Request, proto::ConfirmDeletionsRequest> ||
                                     std::is_same_v<Request, proto::GetFreezeRecordRequest> ||
                                     std::is_same_v<Request, proto::GetConversionProgressRequest> ||
                                     std::is_same_v<Request, proto::ListAccessVersionsRequest>;
@@ -165,6 +167,8 @@ void ControlService::register_methods(RpcServer& server) {
   add_method({"host"}, &ControlService::sync_host);
   add_method({"storage"}, &ControlService::announce_stop);
   add_method({"host", "storage"}, &ControlService::find_deleted_volumes);
+  add_method({"storage"}, &ControlService::confirm_deletions);
+  add_method({"storage"}, &ControlService::get_root_group);
   add_method({"host", "manager"}, &ControlService::get_freeze_record);
   add_method({"storage"}, &ControlService::get_conversion_progress);
   add_method({"host"}, &ControlService::get_volume);
@@ -254,6 +258,23 @@ Future<Result<proto::FindDeletedVolumesResponse>> ControlService::find_deleted_v
       response.add_deleted_volume_ids(volume_id);
     }
   }
+  co_return std::move(response);
+}
+
+Future<Result<proto::ConfirmDeletionsResponse>> ControlService::confirm_deletions(
+    const PeerIdentity& /*peer*/, proto::ConfirmDeletionsRequest request) {
+  CO_RETURN_IF_ERROR(context_.cache.check_freshness());
+  co_return select_deleted_ranges(context_.cache, request);
+}
+
+// A cache that lags would lack a new volume.
+Future<Result<proto::GetRootGroupResponse>> ControlService::get_root_group(
+    const PeerIdentity& /*peer*/, proto::GetRootGroupRequest request) {
+  const Result<proto::VolumeRecord> volume = co_await context_.records.read_record<proto::VolumeRecord>(
+      make_volume_key(request.volume_id()));
+  CO_RETURN_IF_ERROR(volume);
+  proto::GetRootGroupResponse response;
+  response.set_root_group_id(volume->root_group_id());
   co_return std::move(response);
 }
 

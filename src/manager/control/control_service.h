@@ -7,6 +7,7 @@
 #include "proto/conversion.pb.h"
 #include "proto/node_events.pb.h"
 #include "proto/snapshot_records.pb.h"
+#include "proto/volume_claims.pb.h"
 #include "rpc/rpc_server.h"
 
 namespace twinblk {
@@ -31,6 +32,10 @@ class ControlService {
                                                     proto::SyncHostRequest request);
   Future<Result<proto::FindDeletedVolumesResponse>> find_deleted_volumes(
       const PeerIdentity& peer, proto::FindDeletedVolumesRequest request);
+  Future<Result<proto::ConfirmDeletionsResponse>> confirm_deletions(
+      const PeerIdentity& peer, proto::ConfirmDeletionsRequest request);
+  Future<Result<proto::GetRootGroupResponse>> get_root_group(const PeerIdentity& peer,
+                                                             proto::GetRootGroupRequest request);
   Future<Result<proto::FreezeRecord>> get_freeze_record(const PeerIdentity& peer,
                                                         proto::GetFreezeRecordRequest request);
   Future<Result<proto::ConversionProgress>> get_conversion_progress(

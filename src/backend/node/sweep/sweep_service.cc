@@ -40,6 +40,7 @@ constexpr std::size_t kMaxCachedStripeCount = 1 << 19;
 
 struct RootEvidence : DeletionEvidence {
   StripeId checkpoint_id;
+  GroupId root_group_id{};  // That has the root. Zero for a confirmed tombstone.
 };
 using Evidence = std::shared_ptr<const RootEvidence>;
 
@@ -68,6 +69,7 @@ class SweepService final : public ExclusionChecker {
  private:
   struct Volume {
     GroupId root_group_id{};
+    bool is_group_confirmed = false;  // By a manager.
     bool is_deleted = false;
     StripeId checkpoint_id;  // The anchored one of the latest listing, if any.
     // The checkpoint of the latest sweep, and the digest of the covered units that it kept.
@@ -102,14 +104,16 @@ class SweepService final : public ExclusionChecker {
 
   Future<std::set<StripeId>> select_excluded(std::set<StripeId> ids) {
     const Result<Evidence> evidence = co_await read_evidence(ids.begin()->volume_id, kStepTimeout);
-    std::erase_if(ids, [&](const StripeId& id) {
-      return !evidence.is_ok() || !(*evidence)->excludes_stripe(id);
-    });
-    co_return ids;
+    if (!evidence.is_ok()) {
+      co_return std::set<StripeId>();
+    }
+    std::erase_if(ids, [&](const StripeId& id) { return !(*evidence)->excludes_stripe(id); });
+    co_return co_await keep_if_confirmed(std::move(ids), (*evidence)->root_group_id);
   }
 
   Future<std::set<StripeId>> select_unreferenced(std::set<StripeId> ids) {
-    const Result<proto::Root> root = co_await read_root(ids.begin()->volume_id);
+    const GroupId group_id = find_root_group_id(ids.begin()->volume_id);
+    const Result<proto::Root> root = co_await read_root(ids.begin()->volume_id, group_id);
     if (!root.is_ok()) {
       co_return std::set<StripeId>();
     }
@@ -117,10 +121,49 @@ class SweepService final : public ExclusionChecker {
         co_await limit_duration(context_.loop, kStepTimeout, reader_->list_needed_stripes(*root));
     std::erase_if(
         ids, [&](const StripeId& id) { return !needed_ids.is_ok() || needed_ids->contains(id); });
+    co_return co_await keep_if_confirmed(std::move(ids), group_id);
+  }
+
+  Future<std::set<StripeId>> keep_if_confirmed(std::set<StripeId> ids, GroupId root_group_id) {
+    if (!ids.empty()) {
+      const Status status = co_await confirm_root_group(ids.begin()->volume_id, root_group_id);
+      if (!status.is_ok()) {
+        ids.clear();
+      }
+    }
     co_return ids;
   }
 
-  // The root groups themselves say where each volume's root is, so no manager is involved.
+  GroupId find_root_group_id(VolumeId volume_id) const {
+    const auto volume = volumes_.find(volume_id);
+    return volume != volumes_.end() ? volume->second.root_group_id : GroupId{};
+  }
+
+  // A server can store a root of any volume in its own groups. Few volumes have anything to
+  // exclude, so the managers are asked only then.
+  Future<Status> confirm_root_group(VolumeId volume_id, GroupId group_id) {
+    auto volume = volumes_.find(volume_id);
+    if (group_id == GroupId{} || (volume != volumes_.end() && volume->second.is_group_confirmed &&
+                                  volume->second.root_group_id == group_id)) {
+      co_return Status();
+    }
+    const Result<GroupId> recorded_id = co_await fetch_root_group_id(context_, volume_id);
+    if (!recorded_id.is_ok() || *recorded_id == GroupId{}) {
+      co_return recorded_id.get_status();
+    }
+    if (volume = volumes_.find(volume_id); volume != volumes_.end()) {
+      volume->second.root_group_id = *recorded_id;
+      volume->second.is_group_confirmed = true;
+    }
+    if (*recorded_id != group_id) {
+      co_return make_error(ErrorCode::kPermissionDenied,
+                           "volume_id={} has root_group_id={:x}, not {:x}", volume_id, *recorded_id,
+                           group_id);
+    }
+    co_return Status();
+  }
+
+  // The root groups themselves say where each volume's root is, which spares the managers.
   Future<> list_roots_periodically() {
     while (true) {
       std::set<GroupId> group_ids;
@@ -155,13 +198,14 @@ class SweepService final : public ExclusionChecker {
       const bool is_urgent = context_.loop.get_time() < urgent_end_time_;
       const Duration delay = is_urgent ? kUrgentRootPageDelay : kRootPageDelay;
       co_await context_.loop.sleep_for(delay);
-      const Result<proto::ListRootsResponse> page = co_await limit_duration(
+      Result<proto::ListRootsResponse> page = co_await limit_duration(
           context_.loop, kStepTimeout, caller_.list_slots(replica, after_volume_id));
       if (!page.is_ok()) {
         co_return;
       }
+      after_volume_id = page->has_more() ? page->slots().rbegin()->volume_id() : 0;
+      co_await erase_unconfirmed_tombstones(context_, *page->mutable_slots());
       for (const proto::RootSlot& slot : page->slots()) {
-        after_volume_id = slot.volume_id();
         co_await apply_slot(group_id, slot);
       }
       if (!page->has_more()) {
@@ -177,8 +221,10 @@ class SweepService final : public ExclusionChecker {
     }
     const VolumeId volume_id{slot.volume_id()};
     Volume& volume = volumes_[volume_id];
-    volume.root_group_id = group_id;
-    volume.checkpoint_id = decode_stripe_id(root->anchored_checkpoint().id());
+    if (!volume.is_group_confirmed || volume.root_group_id == group_id) {
+      volume.root_group_id = group_id;
+      volume.checkpoint_id = decode_stripe_id(root->anchored_checkpoint().id());
+    }
     volume.is_deleted |= is_committed_tombstone(*root);
     if (volume.is_deleted) {
       const Evidence evidence = make_tombstone_evidence(volume_id);
@@ -263,18 +309,23 @@ class SweepService final : public ExclusionChecker {
     co_await context_.loop.sleep_for(kLiveStripeDelay * std::ssize((*evidence)->live_stripes));
   }
 
-  Future<Result<proto::Root>> read_root(VolumeId volume_id) {
-    const auto volume = volumes_.find(volume_id);
-    if (volume == volumes_.end()) {
+  Future<Result<proto::Root>> read_root(VolumeId volume_id, GroupId group_id) {
+    if (group_id == GroupId{}) {
       co_return make_error(ErrorCode::kNotFound, "no root group lists volume_id={}", volume_id);
     }
     const std::unique_ptr<RootRegister> root_register =
-        create_root_register(context_.loop, context_.rpc_client, context_.groups, volume_id,
-                             volume->second.root_group_id);
+        create_root_register(context_.loop, context_.rpc_client, context_.groups, volume_id, group_id);
     Result<proto::Root> root =
         co_await limit_duration(context_.loop, kStepTimeout, root_register->read_root());
     CO_RETURN_IF_ERROR(root);
     root->set_is_tombstone(is_committed_tombstone(*root));
+    if (root->is_tombstone()) {
+      const bool is_confirmed = co_await confirm_deletion(context_, to_integer(volume_id));
+      if (!is_confirmed) {
+        co_return make_error(ErrorCode::kUnavailable,
+                             "no manager confirms the deletion of volume_id={}", volume_id);
+      }
+    }
     co_return root;
   }
 
@@ -283,14 +334,16 @@ class SweepService final : public ExclusionChecker {
         (volume != volumes_.end() && volume->second.is_deleted) || has_deleted_range(volume_id)) {
       co_return make_tombstone_evidence(volume_id);
     }
-    const Result<proto::Root> root = co_await read_root(volume_id);
+    const GroupId group_id = find_root_group_id(volume_id);
+    const Result<proto::Root> root = co_await read_root(volume_id, group_id);
     CO_RETURN_IF_ERROR(root);
     if (root->is_tombstone()) {
       co_return make_tombstone_evidence(volume_id);
     }
     const StripeId checkpoint_id = decode_stripe_id(root->anchored_checkpoint().id());
     if (const auto cached = cache_.find(volume_id);
-        cached != cache_.end() && cached->second->checkpoint_id == checkpoint_id) {
+        cached != cache_.end() && cached->second->checkpoint_id == checkpoint_id &&
+ cached->second->root_group_id == group_id) {
       co_return cached->second;
     }
     Result<DeletionEvidence> loaded =
@@ -299,7 +352,7 @@ class SweepService final : public ExclusionChecker {
     COUNT_PROBE("stripe_sweep.evidence_loaded");
     loaded->volume_id = volume_id;
     const Evidence evidence =
-        std::make_shared<RootEvidence>(RootEvidence{*std::move(loaded), checkpoint_id});
+        std::make_shared<RootEvidence>(RootEvidence{*std::move(loaded), checkpoint_id, group_id});
     cached_stripe_count_ += evidence->live_stripes.size() + 1;
     if (cached_stripe_count_ > kMaxCachedStripeCount) {
       cache_.clear();
@@ -345,7 +398,7 @@ class SweepService final : public ExclusionChecker {
   }
 
   // Returns the digest of the covered units that remain.
-  Future<Result<std::uint64_t>> sweep_units(const DeletionEvidence& evidence) {
+  Future<Result<std::uint64_t>> sweep_units(const RootEvidence& evidence) {
     std::uint64_t digest = 0;
     Status error;
     for (const auto& [drive_id, drive] : context_.drives) {
@@ -363,8 +416,10 @@ class SweepService final : public ExclusionChecker {
           }
         }
         if (!excluded_ids.empty()) {
+          Status status = co_await confirm_root_group(evidence.volume_id, evidence.root_group_id);
+          CO_RETURN_IF_ERROR(status);
           COUNT_PROBE("stripe_sweep.units_deleted");
-          const Status status = co_await limit_duration(
+          status = co_await limit_duration(
               context_.loop, kStepTimeout, drive->delete_units(std::move(excluded_ids)));
           if (!status.is_ok()) {
             error = status;

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "backend/root/test_cluster.h"
+#include "metadata/manager_client.h"
+#include "proto/volume_claims.pb.h"
 
 namespace twinblk::stripe::testing {
 namespace {
@@ -154,6 +156,86 @@ TEST_F(SweepTest, UnreferencedStripeIsNamedButKept) {
   EXPECT_EQ(list_units_after_sweep(), ids);
   reader_->error = make_error(ErrorCode::kCorruption, "the checkpoint is unreadable");
   EXPECT_THAT(simulator.run_until_ready(sweep_->find_unreferenced_stripes(ids)), IsEmpty());
+}
+
+// Its manager has no method at first, like that of an earlier release.
+class ConfirmedSweepTest : public SweepTest {
+ protected:
+  ConfirmedSweepTest() {
+    rpc_server_.start(*manager_.network.listen("manager0"));
+    servers[3].process->context.manager_client = &client_;
+  }
+  ~ConfirmedSweepTest() override {
+    sweep_.reset();
+    stop_server(3);
+  }
+
+  template <typename Request, typename Response>
+  void add_method(const Response& response) {
+    rpc_server_.register_method<Request, Response>(
+        {"storage"}, [&response](const PeerIdentity&, const Message<Request>&) {
+          return Future<Result<Message<Response>>>::make_ready(Message<Response>{response});
+        });
+  }
+
+  Process manager_{*this, "manager0", "manager"};
+  proto::GetRootGroupResponse root_group_;
+  proto::ConfirmDeletionsResponse deletions_;
+  RpcServer rpc_server_{manager_.loop};
+  Process caller_{*this, "storage3", "storage"};
+  ManagerClient client_{caller_.loop, caller_.rpc_client, {{"manager0", "manager0"}}};
+};
+
+TEST_F(ConfirmedSweepTest, RootInAnotherGroupThanTheRecordsExcludesNothing) {
+  add_method<proto::GetRootGroupRequest>(root_group_);
+  root_group_.set_root_group_id(to_integer(kRootGroupId) + 1);
+  anchor_checkpoint();
+  EXPECT_THAT(find_excluded({garbage_id_}), IsEmpty());
+  store_units({garbage_id_});
+  EXPECT_THAT(list_units_after_sweep(), ElementsAre(garbage_id_));
+}
+
+TEST_F(ConfirmedSweepTest, SweepNeedsAManagerOnceForEachVolume) {
+  add_method<proto::GetRootGroupRequest>(root_group_);
+  root_group_.set_root_group_id(to_integer(kRootGroupId));
+  fabric.set_isolated("manager0", true);
+  store_units({garbage_id_});
+  anchor_checkpoint();
+  EXPECT_THAT(list_units_after_sweep(), ElementsAre(garbage_id_));
+  EXPECT_THAT(simulator.run_until_ready(sweep_->find_unreferenced_stripes({garbage_id_})),
+              IsEmpty());
+  fabric.set_isolated("manager0", false);
+  EXPECT_THAT(list_units_after_sweep(), IsEmpty());
+  fabric.set_isolated("manager0", true);
+  store_units({garbage_id_});
+  EXPECT_THAT(list_units_after_sweep(), IsEmpty());
+}
+
+TEST_F(ConfirmedSweepTest, TombstoneDeletesNothingUntilAManagerConfirmsIt) {
+  add_method<proto::ConfirmDeletionsRequest>(deletions_);
+  store_units({kLiveId});
+  simulator.run_for(kSweepTime);
+  ASSERT_TRUE(simulator
+                  .run_until_ready(commit_tombstone(manager_.loop, manager_.rpc_client,
+                                                    manager_.groups, kVolumeId, kRootGroupId))
+                  .is_ok());
+  EXPECT_THAT(find_excluded({kLiveId}), IsEmpty());
+  EXPECT_THAT(list_units_after_sweep(), ElementsAre(kLiveId));
+  proto::DeletedVolumeRange& range = *deletions_.add_ranges();
+  range.set_first_volume_id(to_integer(kVolumeId));
+  range.set_last_volume_id(to_integer(kVolumeId));
+  EXPECT_THAT(list_units_after_sweep(), IsEmpty());
+}
+
+TEST_F(ConfirmedSweepTest, ManagerOfAnEarlierReleaseStopsNoSweep) {
+  store_units({kLiveId, garbage_id_});
+  anchor_checkpoint();
+  EXPECT_THAT(list_units_after_sweep(), ElementsAre(kLiveId));
+  ASSERT_TRUE(simulator
+                  .run_until_ready(commit_tombstone(manager_.loop, manager_.rpc_client,
+                                                    manager_.groups, kVolumeId, kRootGroupId))
+                  .is_ok());
+  EXPECT_THAT(list_units_after_sweep(), IsEmpty());
 }
 
 }  // namespace
