@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "io/tls/peer_revocations.h"
+
 namespace twinblk {
 namespace {
 
@@ -44,6 +46,17 @@ std::set<std::string> list_revoked_names(const proto::RevocationRecord& record) 
     names.insert(entry.name());
   }
   return names;
+}
+
+std::set<std::string> list_revoked_serial_numbers(const proto::RevocationRecord& record) {
+  std::set<std::string> serial_numbers;
+  for (const Entry& entry : record.entries()) {
+    if (const std::size_t index = entry.name().find(kSerialNumberSeparator);
+        index != std::string::npos) {
+      serial_numbers.insert(entry.name().substr(index + 1));
+    }
+  }
+  return serial_numbers;
 }
 
 bool add_revocation(proto::RevocationRecord& record, const std::string& name,

@@ -37,6 +37,8 @@ class RevocationStore {
 };
 
 std::set<std::string> list_revoked_names(const proto::RevocationRecord& record);
+// Those that make_serial_number_entry() has put into the names.
+std::set<std::string> list_revoked_serial_numbers(const proto::RevocationRecord& record);
 
 // These return whether the record has changed. With `is_only_removed`, they leave a name alone that
 // `certificate revoke` has added.

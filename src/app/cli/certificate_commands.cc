@@ -4,6 +4,7 @@
 #include "app/cli/commands.h"
 #include "app/cli/output.h"
 #include "app/daemon/config/config.h"
+#include "io/tls/revocation_list.h"
 
 namespace twinblk {
 namespace {
@@ -67,9 +68,46 @@ Status update_revocation(const Invocation& invocation,
                          const admin::v1::UpdateRevocationRequest& request) {
   RETURN_IF_ERROR(
       call_cluster<admin::v1::Revocations>(invocation, request, "updating the revocations"));
-  return print_result(invocation, {{"name", request.name()}, {"is_revoked", request.is_revoked()}},
-                      fmt::format("{} every certificate of {}.\n",
-                                  request.is_revoked() ? "Revoked" : "Reinstated", request.name()));
+  return print_result(
+      invocation, {{"name", request.name()}, {"is_revoked", request.is_revoked()}},
+      request.serial_number().empty()
+          ? fmt::format("{} every certificate of {}.\n",
+                        request.is_revoked() ? "Revoked" : "Reinstated", request.name())
+          : fmt::format("Revoked {}, with the serial number {}.\n", request.name(),
+                        request.serial_number()));
+}
+
+// Returns an empty serial number unless etcd accepts the certificate.
+Result<std::string> read_serial_number(const Invocation& invocation, const std::string& name,
+                                       const std::string& certificate_path) {
+  std::filesystem::path path = certificate_path;
+  if (certificate_path.empty()) {
+    const Result<ClientConfig> config = load_selected_config(invocation);
+    RETURN_IF_ERROR(config);
+    path = config->tls.ca_certificate_path.parent_path() / (name + ".crt");
+  }
+  const Result<CertificateDescription> certificate = read_certificate_description(path);
+  if (certificate_path.empty() && (!certificate.is_ok() || certificate->identity.name != name)) {
+    return std::string();
+  }
+  RETURN_IF_ERROR(certificate);
+  const PeerIdentity& identity = certificate->identity;
+  if (identity.name != name) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is a certificate of {}, not of {}",
+                      certificate_path, identity.name, name);
+  }
+  return identity.role == "manager" || identity.role == "etcd" ? certificate->serial_number : "";
+}
+
+Status revoke_certificates(const Invocation& invocation, const std::string& name,
+                           const std::string& certificate_path) {
+  const Result<std::string> serial_number = read_serial_number(invocation, name, certificate_path);
+  RETURN_IF_ERROR(serial_number);
+  admin::v1::UpdateRevocationRequest request;
+  request.set_name(name);
+  request.set_is_revoked(true);
+  request.set_serial_number(*serial_number);
+  return update_revocation(invocation, request);
 }
 
 Status print_revocations(const Invocation& invocation) {
@@ -84,10 +122,16 @@ Status print_revocations(const Invocation& invocation) {
 }
 
 void add_revocation_commands(Command group) {
-  add_request_command(
-      group, {"revoke", "Lock out every certificate with this name", "certificate revoke host7"},
-      update_revocation)
-      .second->set_is_revoked(true);
+  const auto name = std::make_shared<std::string>();
+  const auto path = std::make_shared<std::string>();
+  const Command revoke = group.add_command(
+      {"revoke", "Lock out every certificate with this name", "certificate revoke host7"},
+      [=](const Invocation& invocation) { return revoke_certificates(invocation, *name, *path); });
+  revoke.add_value({"NAME", "", "The name of the certificate"}, parse_api_name, *name)
+      .set_required();
+  revoke.add_text({"--certificate", "FILE",
+                   "Of a manager or etcd member (default: NAME.crt beside the authority's)"},
+                  *path);
   add_request_command(
       group,
       {"reinstate", "Accept every certificate with this name again", "certificate reinstate host7"},

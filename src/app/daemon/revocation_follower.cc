@@ -43,6 +43,20 @@ void apply_revocations(const std::filesystem::path& state_directory,
       std::bind_front(store_revocations, state_directory / kFileName, record, ++change_count));
 }
 
+Future<> poll_manager(UringEventLoop& loop, RpcClient& rpc_client, Endpoint manager,
+                      RevocationStore& store) {
+  ManagerClient client(loop, rpc_client, {std::move(manager)});
+  while (true) {
+    proto::GetRevocationsRequest request;
+    request.set_known_revision(store.get_revision());
+    const auto record = co_await client.call<proto::RevocationRecord>(request, kPollTimeout);
+    if (record.is_ok() && record->revision() != 0) {
+      store.update_record(*record);
+    }
+    co_await loop.sleep_for(kPollInterval);
+  }
+}
+
 }  // namespace
 
 std::shared_ptr<RevocationStore> load_revocations(const std::filesystem::path& state_directory) {
@@ -60,15 +74,14 @@ std::shared_ptr<RevocationStore> load_revocations(const std::filesystem::path& s
 Future<> follow_revocations(UringEventLoop& loop, Network& network, std::vector<Endpoint> managers,
                             RevocationStore& store) {
   RpcClient rpc_client(loop, network);
-  ManagerClient client(loop, rpc_client, std::move(managers));
-  while (true) {
-    proto::GetRevocationsRequest request;
-    request.set_known_revision(store.get_revision());
-    const auto record = co_await client.call<proto::RevocationRecord>(request, kPollTimeout);
-    if (record.is_ok() && record->revision() != 0) {
-      store.update_record(*record);
-    }
-    co_await loop.sleep_for(kPollInterval);
+  // A revoked manager would not report its own revocation.
+  std::vector<Future<>> polls;
+  polls.reserve(managers.size());
+  for (const Endpoint& manager : managers) {
+    polls.push_back(poll_manager(loop, rpc_client, manager, store));
+  }
+  for (Future<>& poll : polls) {
+    co_await poll;
   }
 }
 

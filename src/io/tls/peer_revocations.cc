@@ -20,7 +20,8 @@ struct WatchedPeer {
 
 struct Registry {
   bool is_revoked(const PeerIdentity& peer) const {
-    return peer.role != "manager" && names.contains(peer.name);
+    return peer.role == "manager" ? !list_serial_number_entries(names, peer.name).empty()
+                                  : names.contains(peer.name);
   }
 
   void end_watch_if_denied(const WatchedPeer& peer) const {
@@ -56,6 +57,21 @@ Registry& get_registry() {
 
 }  // namespace
 
+std::string make_serial_number_entry(const std::string& name, const std::string& serial_number) {
+  return name + kSerialNumberSeparator + serial_number;
+}
+
+std::vector<std::string> list_serial_number_entries(const std::set<std::string>& names,
+                                                    const std::string& name) {
+  const std::string prefix = make_serial_number_entry(name, "");
+  std::vector<std::string> entries;
+  for (auto entry = names.lower_bound(prefix); entry != names.end() && entry->starts_with(prefix);
+       ++entry) {
+    entries.push_back(*entry);
+  }
+  return entries;
+}
+
 void set_revoked_names(std::set<std::string> names) {
   Registry& registry = get_registry();
   const std::lock_guard lock(registry.mutex);
@@ -77,9 +93,9 @@ Status check_revocation(const PeerIdentity& peer) {
   Registry& registry = get_registry();
   const std::lock_guard lock(registry.mutex);
   if (registry.is_revoked(peer)) {
-    return make_error(ErrorCode::kPermissionDenied,
-                      "the certificates of {} are revoked; see `twinblk certificate list-revoked`",
-                      peer.name);
+    return make_error(
+        peer.role == "manager" ? ErrorCode::kUnavailable : ErrorCode::kPermissionDenied,
+        "the certificates of {} are revoked; see `twinblk certificate list-revoked`", peer.name);
   }
   return {};
 }

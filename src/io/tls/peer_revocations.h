@@ -6,6 +6,7 @@
 #include <functional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "base/status.h"
 #include "io/net/network.h"
@@ -25,8 +26,15 @@ void end_untrusted_watches(std::set<std::string> removed_authority_ids);
 // Replaces the set of names, and calls the watches of the peers in it.
 void set_revoked_names(std::set<std::string> names);
 
-// Fails with kPermissionDenied if the peer is revoked. A manager never is, because only a manager
-// could end its revocation.
+// etcd knows certificates only by their serial numbers, so the revoked names include such entries
+// for managers and etcd members. No certificate's name has the separator.
+inline constexpr char kSerialNumberSeparator = '/';
+std::string make_serial_number_entry(const std::string& name, const std::string& serial_number);
+std::vector<std::string> list_serial_number_entries(const std::set<std::string>& names,
+                                                    const std::string& name);
+
+// Fails with kPermissionDenied if the peer is revoked. A manager is only by an entry with a serial
+// number, and gives kUnavailable, so that its clients use another one.
 Status check_revocation(const PeerIdentity& peer);
 
 // Calls `on_revoked` if the peer is or becomes revoked or untrusted while this object exists. That

@@ -7,6 +7,13 @@
 namespace twinblk {
 namespace {
 
+TEST(PeerRevocationsTest, ManagerIsRevokedOnlyWithASerialNumber) {
+  set_revoked_names({"manager1", make_serial_number_entry("manager10", "1F")});
+  EXPECT_TRUE(check_revocation({"manager1", "manager"}).is_ok());
+  EXPECT_EQ(check_revocation({"manager10", "manager"}).get_code(), ErrorCode::kUnavailable);
+  set_revoked_names({});
+}
+
 TEST(PeerRevocationsTest, RemovedAuthorityEndsOnlyItsOwnOpenAndLaterConnections) {
   int old_count = 0;
   int new_count = 0;

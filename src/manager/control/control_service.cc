@@ -270,8 +270,9 @@ Future<Result<proto::ConfirmDeletionsResponse>> ControlService::confirm_deletion
 // A cache that lags would lack a new volume.
 Future<Result<proto::GetRootGroupResponse>> ControlService::get_root_group(
     const PeerIdentity& /*peer*/, proto::GetRootGroupRequest request) {
-  const Result<proto::VolumeRecord> volume = co_await context_.records.read_record<proto::VolumeRecord>(
-      make_volume_key(request.volume_id()));
+  const Result<proto::VolumeRecord> volume =
+      co_await context_.records.read_record<proto::VolumeRecord>(
+          make_volume_key(request.volume_id()));
   CO_RETURN_IF_ERROR(volume);
   proto::GetRootGroupResponse response;
   response.set_root_group_id(volume->root_group_id());

@@ -45,8 +45,9 @@ class DeletionConfirmationTest : public ManagerTest {
                                .listen_address = "storage0",
                                .advertised_address = "storage0",
                                .managers = {{"manager0", "manager0"}}};
-    node.server = *wait_for(start_stripe_server(
-        node.loop, node.network, {&node.device}, {.shard = options, .requires_capabilities = false}));
+    node.server =
+        *wait_for(start_stripe_server(node.loop, node.network, {&node.device},
+                                      {.shard = options, .requires_capabilities = false}));
     simulator.run_for(30s);
     EXPECT_THAT(get_status().problems(), ::testing::IsEmpty());
   }

@@ -38,6 +38,8 @@ std::vector<std::string> make_etcd_arguments(const EtcdMemberOptions& options,
       "--peer-client-cert-auth",
       "--client-cert-allowed-hostname=" + options.authorized_dns_name,
       "--peer-cert-allowed-hostname=" + options.authorized_dns_name,
+      "--client-crl-file=" + get_revocation_list_path(options).string(),
+      "--peer-crl-file=" + get_revocation_list_path(options).string(),
       "--enable-grpc-gateway=false",
       "--heartbeat-interval=50",
       "--election-timeout=500",
@@ -90,6 +92,10 @@ const EtcdMemberAddress* find_own_address(const EtcdMemberOptions& options) {
 
 std::filesystem::path get_etcd_directory(const EtcdMemberOptions& options) {
   return options.data_directory / "current";
+}
+
+std::filesystem::path get_revocation_list_path(const EtcdMemberOptions& options) {
+  return options.data_directory / "revoked.crl";
 }
 
 std::string make_member_url(const std::string& address) { return "https://" + address; }

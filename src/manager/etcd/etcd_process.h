@@ -19,6 +19,7 @@ struct InitialCluster {
 // Returns null if `options` does not list its own member.
 const EtcdMemberAddress* find_own_address(const EtcdMemberOptions& options);
 std::filesystem::path get_etcd_directory(const EtcdMemberOptions& options);
+std::filesystem::path get_revocation_list_path(const EtcdMemberOptions& options);
 std::string make_member_url(const std::string& address);
 
 // Replaces this process by etcd, and returns only on failure.

@@ -62,6 +62,14 @@ Result<MemberList> MemberClient::list_members() {
   return MemberList(response->members().begin(), response->members().end());
 }
 
+Result<std::string> MemberClient::read_value(const std::string& key) {
+  api::RangeRequest request;
+  request.set_key(key);
+  const auto response = call(&api::KV::Stub::Range, request);
+  RETURN_IF_ERROR(response);
+  return response->kvs().empty() ? std::string() : response->kvs(0).value();
+}
+
 Result<MemberList> MemberClient::add_learner(const std::string& peer_url) {
   api::MemberAddRequest request;
   request.add_peer_urls(peer_url);

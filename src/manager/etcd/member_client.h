@@ -28,6 +28,8 @@ class MemberClient {
 
   // Succeeds only if the member is part of a quorum, and then reflects every committed change.
   Result<MemberList> list_members();
+  // A linearizable read. An absent key has an empty value.
+  Result<std::string> read_value(const std::string& key);
   // Returns the new membership.
   Result<MemberList> add_learner(const std::string& peer_url);
   Status remove_member(std::uint64_t member_id);

@@ -14,6 +14,7 @@
 #include "io/file_descriptor.h"
 #include "manager/etcd/etcd_process.h"
 #include "manager/etcd/member_client.h"
+#include "manager/etcd/member_revocations.h"
 
 namespace twinblk {
 namespace {
@@ -22,6 +23,7 @@ namespace {
 constexpr Duration kTransferCallTimeout = std::chrono::milliseconds(500);
 constexpr Duration kExitPollInterval = std::chrono::milliseconds(10);
 constexpr Duration kExitTimeout = std::chrono::seconds(10);
+constexpr timespec kRevocationPollInterval{.tv_sec = 2};
 
 // The child of a killed supervisor keeps its ports until it has exited. etcd inherits the lock.
 Result<FileDescriptor> lock_data_directory(const std::filesystem::path& path) {
@@ -67,10 +69,15 @@ Status transfer_leadership(const EtcdMemberOptions& options) {
   return make_error(ErrorCode::kUnavailable, "no other voter answers");
 }
 
-Status wait_for_stop(const EtcdMemberOptions& options, const sigset_t& signals, pid_t child_id) {
-  int signal_number = 0;
-  while (::sigwait(&signals, &signal_number) == 0 && signal_number == SIGCHLD) {
-    if (int status = 0; ::waitpid(child_id, &status, WNOHANG) == child_id) {
+Status wait_for_stop(const EtcdMemberOptions& options, const sigset_t& signals, pid_t child_id,
+                     MemberRevocations& revocations) {
+  while (true) {
+    const int signal_number = ::sigtimedwait(&signals, nullptr, &kRevocationPollInterval);
+    if (signal_number < 0) {
+      revocations.update_list(child_id);
+    } else if (signal_number != SIGCHLD) {
+      break;
+    } else if (int status = 0; ::waitpid(child_id, &status, WNOHANG) == child_id) {
       return make_error(ErrorCode::kUnavailable, "etcd member {} has ended with {}={}",
                         options.name, WIFSIGNALED(status) ? "signal" : "exit_code",
                         WIFSIGNALED(status) ? WTERMSIG(status) : WEXITSTATUS(status));
@@ -91,6 +98,8 @@ Status supervise_member(const EtcdMemberOptions& options,
                         const std::function<Status()>& run_member) {
   const Result<FileDescriptor> lock = lock_data_directory(options.data_directory);
   RETURN_IF_ERROR(lock);
+  MemberRevocations revocations(options);
+  RETURN_IF_ERROR(revocations.prepare_list());
   sigset_t signals;
   sigset_t previous_signals;
   ::sigemptyset(&signals);
@@ -104,7 +113,7 @@ Status supervise_member(const EtcdMemberOptions& options,
     return make_system_error(ErrorCode::kInternal, "fork", "the etcd member");
   }
   if (child_id > 0) {
-    return wait_for_stop(options, signals, child_id);
+    return wait_for_stop(options, signals, child_id, revocations);
   }
   ::pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
   if (::prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && ::getppid() == parent_id) {

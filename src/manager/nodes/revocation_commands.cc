@@ -1,5 +1,7 @@
 #include "manager/nodes/revocation_commands.h"
 
+#include "io/tls/peer_revocations.h"
+#include "io/tls/revocation_list.h"
 #include "manager/command_binding.h"
 #include "metadata/revocations.h"
 
@@ -36,16 +38,60 @@ admin::v1::Revocations describe_revocations(const proto::RevocationRecord& recor
   return revocations;
 }
 
-Status require_revocable_name(const ManagerContext& context, const std::string& name) {
-  const proto::NodeRecord* node = context.cache.find_node(name);
-  const bool is_manager = node != nullptr && node->role() == proto::NODE_ROLE_MANAGER;
-  if (is_manager || context.store.has_member(name)) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "{} is {}, whose certificate etcd accepts too; replace the certificate "
-                      "authority to lock it out",
-                      name, is_manager ? "a manager" : "an etcd member");
+// Only a manager can end a revocation, so the one that commits it must stay valid.
+Status require_remaining_manager(Operation& operation, const std::set<std::string>& revoked_names,
+                                 const std::string& name) {
+  const ManagerContext& context = operation.context;
+  const auto remains = [&](const std::string& manager) {
+    return manager != name && list_serial_number_entries(revoked_names, manager).empty();
+  };
+  if (remains(context.node_name)) {
+    return {};
   }
-  return {};
+  for (const auto& [other_name, node] : context.cache.get_nodes()) {
+    if (node.role() == proto::NODE_ROLE_MANAGER && !node.is_removed() && remains(other_name)) {
+      operation.needs_other_manager = true;
+      return make_error(ErrorCode::kUnavailable, "manager {} cannot revoke {}; use manager {}",
+                        context.node_name, name, other_name);
+    }
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "{} is the only manager; start another one before you revoke it", name);
+}
+
+// Returns the entries that the request adds or erases.
+Result<std::vector<std::string>> list_updated_entries(
+    Operation& operation, const proto::RevocationRecord& record,
+    const admin::v1::UpdateRevocationRequest& request) {
+  const std::string& name = request.name();
+  const std::set<std::string> revoked_names = list_revoked_names(record);
+  if (!request.is_revoked()) {
+    std::vector<std::string> entries = list_serial_number_entries(revoked_names, name);
+    entries.push_back(name);
+    return entries;
+  }
+  const proto::NodeRecord* node = operation.context.cache.find_node(name);
+  const bool is_member = operation.context.store.has_member(name);
+  if (request.serial_number().empty()) {
+    if (is_member || (node != nullptr && node->role() == proto::NODE_ROLE_MANAGER)) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "{} is {}, which etcd knows only by a serial number; pass --certificate "
+                        "with its certificate, or replace the certificate authority",
+                        name, is_member ? "an etcd member" : "a manager");
+    }
+    return std::vector{name};
+  }
+  if (!is_valid_serial_number(request.serial_number())) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "serial_number must have 1 to 64 upper-case hexadecimal digits");
+  }
+  RETURN_IF_ERROR(require_remaining_manager(operation, revoked_names, name));
+  std::vector<std::string> entries{make_serial_number_entry(name, request.serial_number())};
+  // An etcd member's replacement has the same name.
+  if (!is_member) {
+    entries.push_back(name);
+  }
+  return entries;
 }
 
 Future<Status> synchronize_record(Operation& operation) {
@@ -99,16 +145,17 @@ Future<Result<admin::v1::Revocations>> try_update_revocation(
   CO_RETURN_IF_ERROR(validate_name("certificate", request.name()));
   Result<proto::RevocationRecord> record = co_await read_revocations(operation);
   CO_RETURN_IF_ERROR(record);
-  if (request.is_revoked()) {
-    CO_RETURN_IF_ERROR(require_revocable_name(operation.context, request.name()));
-  }
+  const auto entries = list_updated_entries(operation, *record, request);
+  CO_RETURN_IF_ERROR(entries);
   const auto update = request.is_revoked() ? add_revocation : erase_revocation;
   Transaction transaction;
-  // Without a change too, since the history before a refusal may differ.
-  mark_update(operation.context, make_revocation_update_key(request.name()), transaction);
   // After a restore that has lost the record, the nodes keep their copies until there is a new one.
-  const bool has_changed =
-      update(*record, request.name(), /*is_only_removed=*/false) || record->revision() == 0;
+  bool has_changed = record->revision() == 0;
+  for (const std::string& entry : *entries) {
+    // Without a change too, since the history before a refusal may differ.
+    mark_update(operation.context, make_revocation_update_key(entry), transaction);
+    has_changed |= update(*record, entry, /*is_only_removed=*/false);
+  }
   if (has_changed && operation.binding &&
       operation.binding->revocation_revision() != record->revision()) {
     co_return operation.make_superseded_error("changed the revocations; repeat the command");

@@ -7,7 +7,6 @@ from pathlib import Path
 import grpc
 import pytest
 
-from known_bugs import expect_known_bug
 from local_cluster import MIB, LocalCluster, run_twinblk, wait_until
 from test_access_control import connect_as, create_client_config, is_closed_within
 from test_security import install_certificate, replace_authorities
@@ -152,14 +151,6 @@ def test_lift_admits_a_host_that_the_refusal_has_revoked_again(cluster: LocalClu
     lift = cluster.run_json("metadata", "restore", backup_path, "--timeout", "30s")
     assert not lift["refused_volumes"]
     assert cluster.run_json("certificate", "list-revoked") == []
-
-
-def test_manager_can_be_revoked(unstarted_cluster: LocalCluster) -> None:
-    unstarted_cluster.start("--managers", 2)
-    revocation = unstarted_cluster.run("certificate", "revoke", "manager1", expected_exit_code=None)
-    assert revocation.returncode == 0 or "replace the certificate authority" in revocation.stderr
-    with expect_known_bug("manager_cannot_be_revoked"):
-        assert revocation.returncode == 0
 
 
 def test_name_that_only_the_stored_list_has_is_reinstated(cluster: LocalCluster) -> None:

@@ -313,8 +313,8 @@ class SweepService final : public ExclusionChecker {
     if (group_id == GroupId{}) {
       co_return make_error(ErrorCode::kNotFound, "no root group lists volume_id={}", volume_id);
     }
-    const std::unique_ptr<RootRegister> root_register =
-        create_root_register(context_.loop, context_.rpc_client, context_.groups, volume_id, group_id);
+    const std::unique_ptr<RootRegister> root_register = create_root_register(
+        context_.loop, context_.rpc_client, context_.groups, volume_id, group_id);
     Result<proto::Root> root =
         co_await limit_duration(context_.loop, kStepTimeout, root_register->read_root());
     CO_RETURN_IF_ERROR(root);
@@ -343,7 +343,7 @@ class SweepService final : public ExclusionChecker {
     const StripeId checkpoint_id = decode_stripe_id(root->anchored_checkpoint().id());
     if (const auto cached = cache_.find(volume_id);
         cached != cache_.end() && cached->second->checkpoint_id == checkpoint_id &&
- cached->second->root_group_id == group_id) {
+        cached->second->root_group_id == group_id) {
       co_return cached->second;
     }
     Result<DeletionEvidence> loaded =
@@ -419,8 +419,8 @@ class SweepService final : public ExclusionChecker {
           Status status = co_await confirm_root_group(evidence.volume_id, evidence.root_group_id);
           CO_RETURN_IF_ERROR(status);
           COUNT_PROBE("stripe_sweep.units_deleted");
-          status = co_await limit_duration(
-              context_.loop, kStepTimeout, drive->delete_units(std::move(excluded_ids)));
+          status = co_await limit_duration(context_.loop, kStepTimeout,
+                                           drive->delete_units(std::move(excluded_ids)));
           if (!status.is_ok()) {
             error = status;
             break;

@@ -1,0 +1,91 @@
+"""The revocation of managers and etcd members, whose certificates etcd accepts too."""
+
+import socket
+import ssl
+import tomllib
+
+from local_cluster import MIB, LocalCluster, wait_until
+from nbd_client import connect_nbd
+from test_access_control import connect_as, is_closed_within
+
+
+def connect_to_etcd(cluster: LocalCluster, client: str, address_key: str) -> ssl.SSLSocket:
+    config = tomllib.loads((cluster.directory / "etcd0/node.toml").read_text())
+    host, port = config["members"][0][address_key].split(":")
+    context = ssl.create_default_context(cafile=cluster.directory / "ca.crt")
+    context.check_hostname = False
+    context.load_cert_chain(
+        cluster.directory / client / "node.crt", cluster.directory / client / "node.key")
+    connection = socket.create_connection((host, int(port)))
+    return context.wrap_socket(connection)
+
+
+def is_accepted_by_etcd(cluster: LocalCluster, client: str, address_key: str) -> bool:
+    try:
+        with connect_to_etcd(cluster, client, address_key) as connection:
+            return not is_closed_within(connection, 1)
+    except OSError:
+        return False
+
+
+def revoke_node(cluster: LocalCluster, name: str, expected_exit_code: int = 0) -> str:
+    return cluster.run("certificate", "revoke", name, "--certificate",
+                       cluster.directory / name / "node.crt",
+                       expected_exit_code=expected_exit_code).stderr
+
+
+def test_manager_can_be_revoked(unstarted_cluster: LocalCluster) -> None:
+    cluster = unstarted_cluster
+    cluster.start("--managers", 2)
+    volume = cluster.create_volume(MIB).attach()
+    with (connect_nbd(volume.nbd_uri) as guest,
+          connect_to_etcd(cluster, "manager0", "client_address") as etcd_connection,
+          connect_as(cluster, "manager0", "storage0") as storage_connection):
+        assert not is_closed_within(etcd_connection, 0.5)
+        revoke_node(cluster, "manager0")
+        assert is_closed_within(etcd_connection, 30)
+        assert is_closed_within(storage_connection, 30)
+        guest.pwrite(b"data", 0)
+    assert not is_accepted_by_etcd(cluster, "manager0", "client_address")
+    assert not is_accepted_by_etcd(cluster, "manager0", "peer_address")
+    assert "only manager" in revoke_node(cluster, "manager1", expected_exit_code=1)
+
+    # The revoked manager keeps running, and comes first in every configuration.
+    cluster.kill_nodes(["etcd0", "host1"])
+    cluster.start_node("etcd0")
+    assert not is_accepted_by_etcd(cluster, "manager0", "client_address")
+    cluster.start_node("host1")
+    volume.detach()
+    with connect_nbd(volume.attach("host1").nbd_uri) as guest:
+        assert guest.pread(4, 0) == b"data"
+
+    cluster.run("certificate", "reinstate", "manager0")
+    assert cluster.run_json("certificate", "list-revoked") == []
+    cluster.wait_until_healthy()
+    assert is_accepted_by_etcd(cluster, "manager0", "client_address")
+
+
+def test_certificate_of_an_etcd_member_can_be_revoked(unstarted_cluster: LocalCluster) -> None:
+    cluster = unstarted_cluster
+    cluster.start("--etcd-members", 3)
+    cluster.kill_nodes(["etcd2"])
+    assert is_accepted_by_etcd(cluster, "etcd2", "peer_address")
+    revoke_node(cluster, "etcd2")
+    wait_until(lambda: not is_accepted_by_etcd(cluster, "etcd2", "peer_address"), "it is refused")
+    assert not is_accepted_by_etcd(cluster, "etcd2", "client_address")
+
+    cluster.run("certificate", "issue", "etcd2", "--role", "etcd", "--address", "127.0.0.1",
+                "--directory", cluster.directory)
+    for suffix in (".key", ".crt"):
+        (cluster.directory / f"etcd2{suffix}").replace(cluster.directory / f"etcd2/node{suffix}")
+    cluster.erase_data_directory("etcd2")
+    cluster.start_node("etcd2")
+    cluster.wait_until_healthy()
+
+
+def test_revocation_checks_the_name_of_the_certificate(shared_cluster: LocalCluster) -> None:
+    result = shared_cluster.run("certificate", "revoke", "host1", "--certificate",
+                                shared_cluster.directory / "manager0/node.crt",
+                                expected_exit_code=None)
+    assert result.returncode != 0 and "of manager0, not of host1" in result.stderr
+    assert shared_cluster.run_json("certificate", "list-revoked") == []
