@@ -22,10 +22,14 @@ struct ReplicaCaller {
   EventLoop& loop;
   RpcClient& rpc_client;
   GroupDirectory& groups;
+  bool omits_keys = false;  // See RootReplicaAddress.
 
   // Makes one attempt, and refreshes the directory if the replica has a newer group.
   template <typename Response, typename Request>
   Future<Result<Response>> call_replica(Request request) const {
+    if (omits_keys) {
+      request.mutable_replica()->set_omits_keys(true);
+    }
     const std::uint64_t relay_id = request.replica().relay_drive_id();
     const DriveId drive_id{relay_id != 0 ? relay_id : request.replica().drive_id()};
     if (groups.find_drive(drive_id) == nullptr) {

@@ -587,6 +587,14 @@ std::unique_ptr<RootRegister> create_root_register(EventLoop& loop, RpcClient& r
                                                   volume_id, group_id);
 }
 
+Future<Result<proto::Root>> read_root_without_keys(EventLoop& loop, RpcClient& rpc_client,
+                                                   GroupDirectory& groups, VolumeId volume_id,
+                                                   GroupId group_id) {
+  ReplicatedRootRegister root_register({loop, rpc_client, groups, /*omits_keys=*/true}, volume_id,
+                                       group_id);
+  co_return co_await root_register.read_root();
+}
+
 Future<Status> commit_tombstone(EventLoop& loop, RpcClient& rpc_client, GroupDirectory& groups,
                                 VolumeId volume_id, GroupId group_id) {
   ReplicatedRootRegister root_register({loop, rpc_client, groups}, volume_id, group_id);

@@ -18,6 +18,11 @@ std::unique_ptr<RootRegister> create_root_register(EventLoop& loop, RpcClient& r
                                                    GroupDirectory& groups, VolumeId volume_id,
                                                    GroupId group_id);
 
+// RootRegister::read_root() for a storage server, which may have no member of the group.
+Future<Result<proto::Root>> read_root_without_keys(EventLoop& loop, RpcClient& rpc_client,
+                                                   GroupDirectory& groups, VolumeId volume_id,
+                                                   GroupId group_id);
+
 // Fences every present and future writer of a deleted volume, and commits its tombstone (B10). It
 // retries for as long as it takes. Any number of managers may call it, also at once.
 Future<Status> commit_tombstone(EventLoop& loop, RpcClient& rpc_client, GroupDirectory& groups,

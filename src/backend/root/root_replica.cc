@@ -381,6 +381,7 @@ Future<bool> RootReplica::merge_source(proto::RootReplicaAddress source) {
           *new_slots.Add() = slot;
         }
       }
+      co_await erase_unconfirmed_tombstones(deleted_volumes_.get_context(), new_slots);
       status = co_await merge_slots(new_slots);
     }
     // The ranges come last, since they have the tombstones that left the slots meanwhile.

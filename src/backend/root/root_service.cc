@@ -8,6 +8,7 @@
 
 #include "backend/root/deleted_volumes.h"
 #include "backend/root/root_replica.h"
+#include "backend/root/root_slot.h"
 #include "proto/control.pb.h"
 
 namespace twinblk::stripe {
@@ -15,6 +16,23 @@ namespace {
 
 // For a replica whose server answers while its device hangs.
 constexpr Duration kRelayTimeout = std::chrono::seconds(10);
+
+void erase_keys(proto::RootSlot& slot) {
+  if (proto::Root root; root.ParseFromString(slot.root()) && !root.keys().empty()) {
+    root.clear_keys();
+    slot.set_root(root.SerializeAsString());
+  }
+}
+
+void erase_keys(proto::RootSlotResponse& response) { erase_keys(*response.mutable_slot()); }
+
+void erase_keys(proto::ListRootsResponse& response) {
+  for (proto::RootSlot& slot : *response.mutable_slots()) {
+    erase_keys(slot);
+  }
+}
+
+void erase_keys(proto::EmptyResponse& /*response*/) {}
 
 class RootService final : public ServerService {
  public:
@@ -51,7 +69,21 @@ class RootService final : public ServerService {
   template <typename Response, typename Request>
   Future<Result<Message<Response>>> serve_request(const PeerIdentity& peer, Request request) {
     constexpr bool kIsUpdate = std::is_same_v<Request, proto::UpdateRootRequest>;
+    const bool is_from_server = peer.role == "storage";
+    if constexpr (kIsUpdate) {
+      if (is_from_server && Epoch{request.lease_epoch()} == kTombstoneEpoch) {
+        const bool is_confirmed = co_await confirm_deletion(context_, request.volume_id());
+        if (!is_confirmed) {
+          co_return make_error(ErrorCode::kPermissionDenied,
+                               "no manager confirms the deletion of volume_id={}",
+                               request.volume_id());
+        }
+      }
+    } else if constexpr (std::is_same_v<Request, proto::MergeRootsRequest>) {
+      co_await erase_unconfirmed_tombstones(context_, *request.mutable_slots());
+    }
     const proto::RootReplicaAddress& address = request.replica();
+    const bool omits_keys = address.omits_keys();
     const bool is_relayed = address.relay_drive_id() != 0;
     const DriveId drive_id{is_relayed ? address.relay_drive_id() : address.drive_id()};
     const auto entry = replicas_.find({drive_id, GroupId{address.group_id()}});
@@ -59,7 +91,7 @@ class RootService final : public ServerService {
                                           ? entry->second.get_group()
                                           : proto::StripeGroup::default_instance();
     // An active member relays updates. The others merge its roots in any case.
-    if (kIsUpdate && peer.role == "storage") {
+    if (kIsUpdate && is_from_server) {
       CO_RETURN_IF_ERROR(
           check_member(peer, group, {proto::GroupMember::IN_SYNC, proto::GroupMember::JOINING}));
     }
@@ -73,6 +105,11 @@ class RootService final : public ServerService {
                            address.group_id(), drive_id);
     }
     RootReplica& replica = entry->second;
+    // An error of the version comes first, so that a member with another one learns of that.
+    const Status key_access =
+        is_from_server && !omits_keys && !std::is_same_v<Response, proto::EmptyResponse>
+            ? check_member(peer, group, {proto::GroupMember::IN_SYNC, proto::GroupMember::JOINING})
+            : Status();
     Result<Response> response = Response();
     if constexpr (std::is_same_v<Response, proto::RootSlotResponse>) {
       if (is_relayed) {
@@ -97,10 +134,14 @@ class RootService final : public ServerService {
       CO_RETURN_IF_ERROR(status);
     }
     CO_RETURN_IF_ERROR(response);
+    if (omits_keys) {
+      erase_keys(*response);
+    } else {
+      CO_RETURN_IF_ERROR(key_access);
+    }
     co_return Message<Response>{*std::move(response)};
   }
 
-  // Otherwise any storage node could store a tombstone for any volume.
   Status check_member(const PeerIdentity& peer, const proto::StripeGroup& group,
                       std::initializer_list<proto::GroupMember::State> states) const {
     for (const proto::RootReplicaAddress& member : list_replicas(group, states)) {

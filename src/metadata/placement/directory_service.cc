@@ -15,6 +15,8 @@ using Update = proto::GroupTableUpdate;
 class DirectoryService final : public ServerService {
  public:
   DirectoryService(ServerContext& context, GroupCache& cache) : context_(context), cache_(cache) {
+    // The table decides what a server erases, and whom it serves.
+    cache.prefer_managers();
     RpcServer& server = context.rpc_server;
     server.register_method<proto::GetGroupTableRequest, Update>(
         {"host", "storage", "manager"}, std::bind_front(&DirectoryService::serve_table, this));

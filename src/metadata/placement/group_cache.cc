@@ -144,6 +144,7 @@ class PolledGroupCache final : public GroupCache {
     }
   }
   const GroupTable& get_table() const override { return table_; }
+  void prefer_managers() override { prefers_managers_ = true; }
 
  private:
   std::int64_t count_drives() const { return std::ssize(table_.get_drives()); }
@@ -231,6 +232,12 @@ class PolledGroupCache final : public GroupCache {
       update.clear_header();
       update.MergeFrom(*page);
       if (page->page_version() == 0) {
+        if (server && prefers_managers_ && update.header().version() > table_.get_version()) {
+          Status status = co_await current_read_.request_read();
+          if (status.is_ok()) {
+            co_return status;
+          }
+        }
         co_return install_update(update);
       }
       request.set_page_version(page->page_version());
@@ -296,6 +303,7 @@ class PolledGroupCache final : public GroupCache {
   TimePoint recovery_time_;
   bool is_refresh_requested_ = false;
   bool is_manager_available_ = true;
+  bool prefers_managers_ = false;
   Condition refresh_requested_;
   Condition changed_;
   CoalescedRead current_read_{[this] { return fetch_update(std::nullopt, true); }};

@@ -15,6 +15,8 @@ class GroupTable;
 class GroupCache : public GroupDirectory {
  public:
   virtual const GroupTable& get_table() const = 0;
+  // From now on it takes a server's newer table only if no manager answers. That can take 1 s.
+  virtual void prefer_managers() = 0;
 };
 
 // It sends nothing before the first read_current_groups() or request_refresh(), and then polls a

@@ -313,10 +313,10 @@ class SweepService final : public ExclusionChecker {
     if (group_id == GroupId{}) {
       co_return make_error(ErrorCode::kNotFound, "no root group lists volume_id={}", volume_id);
     }
-    const std::unique_ptr<RootRegister> root_register = create_root_register(
-        context_.loop, context_.rpc_client, context_.groups, volume_id, group_id);
     Result<proto::Root> root =
-        co_await limit_duration(context_.loop, kStepTimeout, root_register->read_root());
+        co_await limit_duration(context_.loop, kStepTimeout,
+                                read_root_without_keys(context_.loop, context_.rpc_client,
+                                                       context_.groups, volume_id, group_id));
     CO_RETURN_IF_ERROR(root);
     root->set_is_tombstone(is_committed_tombstone(*root));
     if (root->is_tombstone()) {
@@ -433,7 +433,7 @@ class SweepService final : public ExclusionChecker {
   }
 
   ServerContext& context_;
-  ReplicaCaller caller_{context_.loop, context_.rpc_client, context_.groups};
+  ReplicaCaller caller_{context_.loop, context_.rpc_client, context_.groups, /*omits_keys=*/true};
   std::shared_ptr<RootReader> reader_;
   std::map<VolumeId, Volume> volumes_;  // Only apply_checkpoints_periodically() erases entries.
   absl::flat_hash_map<VolumeId, Evidence> cache_;
