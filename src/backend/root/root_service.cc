@@ -44,7 +44,7 @@ class RootService final : public ServerService {
         {"host", "manager", "storage"});
     register_method<proto::ReadRootRequest, proto::RootSlotResponse>(
         {"host", "manager", "storage"});
-    register_method<proto::ListRootsRequest, proto::ListRootsResponse>({"storage"});
+    register_method<proto::ListRootsRequest, proto::ListRootsResponse>({"manager", "storage"});
     register_method<proto::MergeRootsRequest, proto::EmptyResponse>({"storage"});
     directory_task_ = follow_directory();
   }
