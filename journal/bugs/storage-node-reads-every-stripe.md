@@ -13,6 +13,4 @@ its own unit, since a block could look like a footer. The caller verifies the pa
 
 **Cost.** One more hop for a foreign checkpoint. In a rolling upgrade, a node that is not upgraded yet cannot sweep by the checkpoints on upgraded ones.
 
-**Open.** Any storage node can still read roots and tails: wrapped keys, block addresses and 32-bit checksums (`ServerReadsNoRoot`, an expected failure). By reading, it can also delete *any* volume,
-not only those whose roots it stores. It can announce a deleted range, list a tombstone, or put a root of a foreign volume into its own group, and the sweep believes each. Checking one of the three
-gains nothing. All need tombstones and each volume's root group to be signed by a manager, and replacing a volume needs signed roots, with a rule for those that are already stored. That was not attempted.
+**Open.** [storage-node-deletes-any-volume](storage-node-deletes-any-volume.md) continues with the roots and the deletions.
