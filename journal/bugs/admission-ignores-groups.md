@@ -15,8 +15,7 @@ The garbage allowance uses the same measure for the usual code. As a last resort
 
 **Rejected.** One slope for all drives in the host's estimate is either too optimistic beside one small drive, or three times too pessimistic in an even cluster.
 
-**What remains.** The planner balances group counts and not bytes, so a grown cluster is full before its new drives are.
-`UnevenDrivesTest.GrownClusterFillsItsNewDrives` is an expected failure: they reach 0.9 of the old drives' usage.
+**What remained** is [fixed too](grown-cluster-stays-unbalanced.md).
 
 **Tests.** `UnevenDrivesTest.GrownCluster*` stalls a write without the fix. `UnequalServers*` fails there only at its later collection.
 `FullDriveStopsOnlyWritesThatAreNeitherAdmittedNorReserved` replaces a test that required destage to wait for one full drive of three.

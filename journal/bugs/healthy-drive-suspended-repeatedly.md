@@ -16,3 +16,7 @@ Neither rule applies to a saturated drive whose measured capacity is above 75% o
 each failed with one of four seeds, and now pass with six.
 
 **Open (K71).** A drive that really is permanently slower, or that has another round above 20 ms within 30 s of its readmission, is still suspended again.
+
+**Tried and dropped.** A suspension was extended while the drive's repair still showed a latency above 50 ms, or above 20 ms, in the last two seconds.
+`DriveThatStaysSlowIsSuspendedOnlyOnce` still counted 1 to 4 suspensions in 15 s with six seeds. Repair is paced below the drive's quota, so most of its samples
+are 1 ms, and only the writers' load shows the fault. That needs a synthetic load on a suspended drive, which was not built.

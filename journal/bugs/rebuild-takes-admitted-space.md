@@ -11,9 +11,14 @@ are at most half of what the rebuild of any one server would leave, if it spread
 
 **Wrong turn.** The first limit applied to three racks too, and counted each rebuilt byte as a guest byte. In an outage of a half-empty cluster it cut the budgets to 1 MiB.
 
-**What remains.** The rebuild of several servers can still take more, if the host cannot destage during all of it. Its commit then waits until another volume frees space, a lost
-server returns or a drive is added. `FullBackendTest.AdmittedDataFitsAfterTheRebuildOfSeveralServers` is an expected failure.
+**Several servers.** The limit now covers the rebuild of the largest rack and of one more server, which is the failure model. That alone left
+`AdmittedDataFitsAfterTheRebuildOfSeveralServers` at 0.25: its host admits the 1 MiB that a volume gets with any share, and repair left only 0.9 MiB of its small drives.
+The margin is now at least 2 MiB, or an eighth of a smaller drive. `SharesFitIntoWhatTheRebuildOfARackAndAServerLeaves` covers the limit.
+
+**What remains.** The rebuild of further servers can still take more, if the host cannot destage during all of it. Its commit then waits until another volume frees space, a lost
+server returns or a drive is added.
 
 **Tests.** `FullBackendTest.AdmittedDataFitsAfterARebuildHasFilledADrive` fails without the fix. `SpaceTrackerTest.SharesFitIntoWhatTheRebuildOfAServerLeaves` covers the limit.
 
 **Cost.** A nearly full cluster with four or more racks has smaller dirty budgets. Four servers of 4 TB that are over 73% full allow about 80 GB for all hosts together.
+Twelve servers in six racks have only the margins for their shares above about 72%.

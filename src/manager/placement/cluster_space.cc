@@ -166,14 +166,21 @@ std::uint64_t SpaceTracker::compute_bytes_after_rebuild(const GroupTable& table,
   }
   // A lost server takes its free space with it, and its data moves to the others.
   std::vector<std::uint64_t> node_bytes(view.get_node_count());
+  std::vector<std::uint64_t> rack_bytes(view.get_rack_count());
   for (const DriveView& drive : view.get_drives()) {
     if (const auto known = drives_.find(drive.get_id());
         known != drives_.end() && !drive.is_rebuilt) {
-      node_bytes[drive.node_index] += known->second.allocated_bytes + known->second.available_bytes;
+      const std::uint64_t size_bytes =
+          known->second.allocated_bytes + known->second.available_bytes;
+      node_bytes[drive.node_index] += size_bytes;
+      rack_bytes[drive.rack_index] += size_bytes;
     }
   }
+  // The failure model has a rack and one more server, which counts if over three racks remain.
+  const bool has_second_rebuild = view.get_rack_count() > kReplicatedCode.get_unit_count() + 1;
   const std::uint64_t rebuilt_bytes =
-      std::ranges::max(node_bytes) / kReplicatedCode.get_unit_count();
+      (std::ranges::max(rack_bytes) + (has_second_rebuild ? std::ranges::max(node_bytes) : 0)) /
+      kReplicatedCode.get_unit_count();
   const std::uint64_t margin_bytes =
       compute_group_bytes(table, kReplicatedCode, [](const DriveSpace& drive) {
         const std::uint64_t page_count =

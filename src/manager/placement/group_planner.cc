@@ -5,6 +5,7 @@
 #include <set>
 #include <tuple>
 
+#include "backend/node/store/space_policy.h"
 #include "base/probe.h"
 #include "manager/placement/unit_group_planner.h"
 
@@ -23,6 +24,18 @@ constexpr std::uint64_t kGroupsPerSpareDrive = 4;
 constexpr std::size_t kMaxRebalancedDriveCount = 64;
 constexpr std::size_t kRebalanceSampleCount = 64;
 constexpr std::uint32_t kMaxIncomingMoveCount = 4;
+// A drive that is fuller than this gives members to those that are clearly emptier: their free
+// fraction is at least kMinFreeRatio times its own.
+constexpr double kMaxUnbalancedFill = 0.6;
+constexpr double kMinFreeRatio = 1.25;
+
+// The allocated fraction of a reported drive after `added_bytes`, which may be negative.
+double compute_fill(const DriveView& drive, double added_bytes = 0) {
+  const proto::DriveStatus& status = drive.report->status;
+  const auto allocated_bytes = static_cast<double>(status.allocated_bytes());
+  return (allocated_bytes + added_bytes) /
+         std::max(allocated_bytes + static_cast<double>(status.available_bytes()), 1.0);
+}
 
 // What a move leaves available on its destination. It exceeds the margins of repair and of the
 // hosts' shares, which are relatively larger on small drives.
@@ -47,7 +60,8 @@ class GroupPlanner {
         view_(view),
         generate_random_(generate_random),
         incoming_counts_(view.get_drives().size()),
-        incoming_bytes_(view.get_drives().size()) {}
+        incoming_bytes_(view.get_drives().size()),
+        outgoing_counts_(view.get_drives().size()) {}
 
   std::vector<Group> plan_changes(ErasureCode usual_code, std::uint32_t groups_per_drive) {
     find_unlisted_drives();
@@ -78,6 +92,10 @@ class GroupPlanner {
   }
 
  private:
+  // Returns the member of a group that should move to the destination, or null.
+  using SourceFinder = const DriveView* (GroupPlanner::*)(const GroupClass&, const Group&,
+                                                          const DriveView&) const;
+
   bool is_plan_full() const { return changes_.size() >= kMaxChangeCount; }
 
   void add_change(Group group) {
@@ -106,6 +124,7 @@ class GroupPlanner {
         group_counts[index] += is_active_member(member) ? 1U : 0U;
         data_unit_counts[index] +=
             is_active_member(member) && member.unit_index() < code.data_count ? 1U : 0U;
+        outgoing_counts_[index] += kind == Group::UNITS && !is_active_member(member) ? 1U : 0U;
         if (member.state() == Member::JOINING) {
           const Group& group = *table_.find_group(group_id);
           ++incoming_counts_[index];
@@ -231,6 +250,7 @@ class GroupPlanner {
     const std::size_t index = view_.get_index(destination.record.id());
     incoming_bytes_[index] += size_bytes;
     ++incoming_counts_[index];
+    ++outgoing_counts_[view_.get_index(source.record.id())];
     group_class.selector.change_group_count(source, -1);
     group_class.selector.change_group_count(destination, 1);
   }
@@ -394,21 +414,48 @@ class GroupPlanner {
         changing_nodes.insert(drive.node_index);
       }
     }
-    for (const DriveView* drive :
-         group_class.selector.list_underloaded_drives(kMaxRebalancedDriveCount)) {
-      const std::size_t index = view_.get_index(drive->record.id());
+    const auto sample_groups = [&](const DriveView& drive, std::uint32_t max_incoming_count,
+                                   SourceFinder find_source) {
+      const std::size_t index = view_.get_index(drive.record.id());
       const std::vector<GroupId>& group_ids = group_class.group_ids;
       const std::uint64_t first_sample = generate_random_();
       for (std::size_t sample = 0;
            sample < std::min(kRebalanceSampleCount, group_ids.size()) && !is_plan_full() &&
-           incoming_counts_[index] < kMaxIncomingMoveCount &&
-           !changing_nodes.contains(drive->node_index);
+           incoming_counts_[index] < max_incoming_count &&
+           !changing_nodes.contains(drive.node_index);
            ++sample) {
         const GroupId group_id =
             group_ids[(first_sample % group_ids.size() + sample) % group_ids.size()];
-        move_member_if_better(group_class, *table_.find_group(group_id), *drive);
+        move_member_if_better(group_class, *table_.find_group(group_id), drive, find_source);
+      }
+    };
+    for (const DriveView* drive :
+         group_class.selector.list_underloaded_drives(kMaxRebalancedDriveCount)) {
+      sample_groups(*drive, kMaxIncomingMoveCount, &GroupPlanner::find_loaded_member);
+    }
+    // New groups give an added drive its count but no data, and each of them has a full member.
+    for (const DriveView* drive : list_underfilled_drives()) {
+      sample_groups(*drive, /*max_incoming_count=*/1, &GroupPlanner::find_filled_member);
+    }
+  }
+
+  // The emptiest candidates, if another one is clearly fuller.
+  std::vector<const DriveView*> list_underfilled_drives() const {
+    std::vector<const DriveView*> drives;
+    double max_fill = 0;
+    for (const DriveView& drive : view_.get_drives()) {
+      if (drive.is_candidate()) {
+        drives.push_back(&drive);
+        max_fill = std::max(max_fill, compute_fill(drive));
       }
     }
+    const auto get_fill = [](const DriveView* drive) { return compute_fill(*drive); };
+    std::erase_if(drives, [&](const DriveView* drive) {
+      return max_fill <= kMaxUnbalancedFill || 1 - get_fill(drive) < kMinFreeRatio * (1 - max_fill);
+    });
+    std::ranges::stable_sort(drives, {}, get_fill);
+    drives.resize(std::min(drives.size(), kMaxRebalancedDriveCount));
+    return drives;
   }
 
   // create_groups() would replace it after a move into that rack, and so on without end.
@@ -427,38 +474,83 @@ class GroupPlanner {
            });
   }
 
-  // A move leaves its source at least as loaded as its destination, so moves come to an end.
+  // A move leaves its source at least as loaded as its destination, so moves come to an end. It
+  // does not fill a drive so far that find_filled_member() would undo it.
+  const DriveView* find_loaded_member(const GroupClass& group_class, const Group& group,
+                                      const DriveView& destination) const {
+    const std::uint64_t size_bytes = estimate_member_bytes(group);
+    const auto added_bytes =
+        static_cast<double>(size_bytes + incoming_bytes_[view_.get_index(destination.record.id())]);
+    const double fill = compute_fill(destination, added_bytes);
+    // The move must leave space for new writes.
+    if (!has_space(destination, 2 * size_bytes)) {
+      return nullptr;
+    }
+    const DriveView* source = nullptr;
+    double min_load = group_class.selector.get_load(destination, 1);
+    for (const Member& member : group.members()) {
+      const DriveView& drive = view_.get_drive(member.drive_id());
+      const bool keeps_fill_balanced =
+          size_bytes == 0 || fill <= kMaxUnbalancedFill ||
+          (drive.report != nullptr &&
+           fill <= compute_fill(drive, -static_cast<double>(size_bytes)));
+      if (const double load = group_class.selector.get_load(drive, -1);
+          load >= min_load && keeps_fill_balanced &&
+          can_replace_member(group, view_, member.drive_id(), destination)) {
+        min_load = load;
+        source = &drive;
+      }
+    }
+    return source;
+  }
+
+  // A move leaves its source at least as full as its destination. A drive gives up one member at a
+  // time, since its report counts a member until that is erased.
+  const DriveView* find_filled_member(const GroupClass& /*group_class*/, const Group& group,
+                                      const DriveView& destination) const {
+    const auto size_bytes = static_cast<double>(estimate_member_bytes(group));
+    // The copy must not need the reserve for repair.
+    const std::uint64_t margin_bytes =
+        SpacePolicy::count_destage_margin(destination.record.size_bytes() / kBlockSize) *
+        kBlockSize;
+    if (static_cast<double>(destination.report->status.available_bytes()) <
+        size_bytes + static_cast<double>(margin_bytes)) {
+      return nullptr;
+    }
+    const DriveView* source = nullptr;
+    double min_fill =
+        std::max(kMaxUnbalancedFill, 1 - (1 - compute_fill(destination)) / kMinFreeRatio);
+    for (const Member& member : group.members()) {
+      const DriveView& drive = view_.get_drive(member.drive_id());
+      if (size_bytes > 0 && drive.is_candidate() && compute_fill(drive) > min_fill &&
+          outgoing_counts_[view_.get_index(member.drive_id())] == 0 &&
+          compute_fill(drive, -size_bytes) >= compute_fill(destination, size_bytes) &&
+          can_replace_member(group, view_, member.drive_id(), destination)) {
+        min_fill = compute_fill(drive);
+        source = &drive;
+      }
+    }
+    return source;
+  }
+
   void move_member_if_better(GroupClass& group_class, const Group& group,
-                             const DriveView& destination) {
+                             const DriveView& destination, SourceFinder find_source) {
     if (change_indexes_.contains(group.id()) ||
         !std::ranges::all_of(group.members(), [](const Member& member) {
           return member.state() == Member::IN_SYNC;
         })) {
       return;
     }
-    const DriveView* source = nullptr;
-    double min_load = group_class.selector.get_load(destination, 1);
-    for (const Member& member : group.members()) {
-      const DriveView& drive = view_.get_drive(member.drive_id());
-      if (const double load = group_class.selector.get_load(drive, -1);
-          load >= min_load && can_replace_member(group, view_, member.drive_id(), destination)) {
-        min_load = load;
-        source = &drive;
-      }
-    }
+    const DriveView* source = (this->*find_source)(group_class, group, destination);
     if (source == nullptr || !has_all_units(group, view_) ||
         is_last_group_outside_rack(group_class, group, destination.rack_index)) {
       return;
     }
-    // The move must leave space for new writes.
-    if (const std::uint64_t size_bytes = estimate_member_bytes(group);
-        has_space(destination, 2 * size_bytes)) {
-      COUNT_PROBE("stripe_placement.member_rebalanced");
-      record_move(group_class, *source, destination, size_bytes);
-      Group next = group;
-      replace_member(next, source->record.id(), destination.record.id());
-      add_change(std::move(next));
-    }
+    COUNT_PROBE("stripe_placement.member_rebalanced");
+    record_move(group_class, *source, destination, estimate_member_bytes(group));
+    Group next = group;
+    replace_member(next, source->record.id(), destination.record.id());
+    add_change(std::move(next));
   }
 
   const GroupTable& table_;
@@ -469,6 +561,7 @@ class GroupPlanner {
   // By drive index: its JOINING memberships, and the bytes that this plan moves to it.
   std::vector<std::uint32_t> incoming_counts_;
   std::vector<std::uint64_t> incoming_bytes_;
+  std::vector<std::uint32_t> outgoing_counts_;  // Its memberships that are being replaced.
   bool is_creation_pending_ = false;
   std::vector<Group> changes_;
   absl::flat_hash_map<std::uint64_t, std::size_t> change_indexes_;  // By group id.

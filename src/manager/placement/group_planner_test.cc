@@ -236,6 +236,21 @@ TEST(SpaceTrackerTest, SharesFitIntoWhatTheRebuildOfAServerLeaves) {
   EXPECT_GT(compute_shares(0.9), TestFleet::kDriveSizeBytes / 64);
 }
 
+TEST(SpaceTrackerTest, SharesFitIntoWhatTheRebuildOfARackAndAServerLeaves) {
+  TestFleet fleet(/*server_count=*/12, /*rack_count=*/6);
+  ASSERT_TRUE(fleet.commit_plans_until_settled());
+  for (ServerPoll& server : fleet.get_servers()) {
+    proto::DriveStatus& status = server.drives[0].status;
+    status.set_allocated_bytes(TestFleet::kDriveSizeBytes / 10 * 7);
+    status.set_available_bytes(TestFleet::kDriveSizeBytes - status.allocated_bytes());
+  }
+  SpaceTracker tracker;
+  tracker.update_space(fleet.get_table(), fleet.make_view(), /*host_count=*/1, /*volume_count=*/1);
+  // Nine drives then store 8.4 drives of data, and a replicated stripe takes three times its size.
+  EXPECT_LE(tracker.get_space()->host_share_bytes(), TestFleet::kDriveSizeBytes / 5);
+  EXPECT_GT(tracker.get_space()->host_share_bytes(), TestFleet::kDriveSizeBytes / 20);
+}
+
 TEST(GroupPlannerTest, FullFleetSpreadsEachDriveAndAChangeCostsItsOwnSize) {
   TestFleet fleet(/*server_count=*/600, /*rack_count=*/30, /*drives_per_server=*/12);
   while (fleet.commit_plan() > 0) {

@@ -275,8 +275,7 @@ TEST_F(FullBackendTest, AdmittedDataFitsAfterTheRebuildOfSeveralServers) {
   EXPECT_THAT(get_status().problems(), Contains(HasSubstr("is full")));
   expect_at_most(
       "undestaged_fraction",
-      static_cast<double>(show_volume().dirty_bytes()) / static_cast<double>(admitted_bytes), 0,
-      ExpectedFailure{.regression_limit = 0.5});
+      static_cast<double>(show_volume().dirty_bytes()) / static_cast<double>(admitted_bytes), 0);
   // The destage completes once the servers return.
   for (SimulatedNode* node : lost_nodes) {
     cluster->start_node(*node);

@@ -145,7 +145,7 @@ TEST_F(DeviceStoreTest, EachSpaceClassHasItsOwnReserveAndFullDriveCanBeEmptied) 
 
 TEST_F(DeviceStoreTest, RepairLeavesAMarginForDestageAndTheReserveOfCommits) {
   fill_drive(4, SpaceClass::kRepair);
-  EXPECT_NEAR(static_cast<double>(fill_drive(4, SpaceClass::kDestage)), 3580 / 16.0, 8);
+  EXPECT_NEAR(static_cast<double>(fill_drive(4, SpaceClass::kDestage)), 3580 / 8.0, 8);
   fill_drive(1, SpaceClass::kDestage);
   ASSERT_TRUE(restart_store().is_ok());
   EXPECT_EQ(fill_drive(4, SpaceClass::kRepair), 0);
@@ -156,7 +156,7 @@ TEST_F(DeviceStoreTest, RepairLeavesTheMarginAfterARestart) {
   fill_drive(4, SpaceClass::kRepair);
   ASSERT_TRUE(restart_store().is_ok());
   EXPECT_EQ(fill_drive(4, SpaceClass::kRepair), 0);
-  EXPECT_NEAR(static_cast<double>(fill_drive(4, SpaceClass::kDestage)), 3580 / 16.0, 8);
+  EXPECT_NEAR(static_cast<double>(fill_drive(4, SpaceClass::kDestage)), 3580 / 8.0, 8);
   EXPECT_NEAR(static_cast<double>(fill_drive(4, SpaceClass::kReserved)), 3580 / 8.0, 8);
 }
 

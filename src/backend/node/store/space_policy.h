@@ -36,8 +36,10 @@ class SpacePolicy {
     return std::max(total_count / 32, std::min(total_count / 16, 32 * kMiB / kBlockSize));
   }
 
+  // A host admits 1 MiB for a volume however small its share is, so a small drive leaves more.
   static std::uint64_t count_destage_margin(std::uint64_t total_count) {
-    return count_repair_reserve(total_count);
+    return std::max(count_repair_reserve(total_count),
+                    std::min(total_count / 8, 2 * kMiB / kBlockSize));
   }
 
   // The pages that a write of `space_class` may use.

@@ -96,7 +96,7 @@ TEST_P(UnevenDrivesTest, GrownClusterFillsItsNewDrives) {
   expect_at_least("new_to_old_drive_usage_ratio",
                   compute_mean_allocated_bytes(kOldServerCount, kNewServerCount) /
                       compute_mean_allocated_bytes(0, kOldServerCount),
-                  0.98, ExpectedFailure{.regression_limit = 0.8});
+                  0.98);
 }
 
 TEST_P(UnevenDrivesTest, ConcurrentCollectionOfAFullClusterCompletes) {
