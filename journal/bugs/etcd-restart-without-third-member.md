@@ -13,6 +13,15 @@ From the two remaining disks, a current disk cannot be told from an old one besi
 Open by design: starting could forget a commit. The nodes would detect that only if a witness runs. The
 documented way out works.
 
+**Tried:** a member starts once it has heard from a majority. `OutdatedMajorityWaitsForTheOnlyCurrentDisk` then fails: two outdated members form a quorum, which
+lacks a commit. The change was reverted.
+
+**No rule on the two disks helps.** In both runs A is cut off and B's disk is copied. In the first, B and C then commit, C stops, and B returns to the copy. In the
+second nothing is committed, C stops, and B restarts. A and B have identical bytes. The first run has one rolled-back disk, so it must wait for C.
+
+**Rejected on paper:** removing a silent member while the others have a quorum. A restart then needs no third member, but a member that was only cut off no longer
+replaces a second one that dies.
+
 ## Test
 
 `EtcdMaintenanceTest.OperatorRestoresTheQuorumAfterOneDeathAndOneRestart` follows the advice in the log, and
