@@ -9,8 +9,9 @@ bytes of records, and a commit mark, a trim point or an anchor has none. A host 
 **Fix.** A host reports the number of refused or unlisted volumes of which its log has anything. A failed device counts like a
 silent host. Blocking every drain during a refusal was rejected, since one refused volume would then pin every host.
 
-**Limit.** A witness that has no mark, because everything is destaged, can be drained. If it is then switched off, the lifted
-volume waits until it returns or is removed. A host of 4020294 reports no such number.
+**A second bug.** A witness that has no mark, because everything is destaged, can be drained. If it was then switched off, the lifted
+volume waited until it returned or was removed. A completed drain now writes `refusal/drained/NAME`, and the lift clears that witness, unless
+the host has been undrained or has another device. A host of 4020294 reports no such number.
 
 **Test.** `RefusedWitnessTest`. `JournalLossTest.NewHostIsDrainedDuringARefusal` is its control.
-`JournalLossTest.LiftedVolumeDoesNotWaitForADrainedWitness` is the expected failure of the limit.
+`JournalLossTest.LiftedVolumeDoesNotWaitForADrainedWitness` shows the second bug.

@@ -223,6 +223,22 @@ Future<Status> check_no_dependent_state(ManagerContext& context, std::string hos
   co_return Status();
 }
 
+// No record shows yet whose witness the host is, so the lift has to release it.
+Future<Status> record_drained_host(ManagerContext& context, proto::NodeRecord node) {
+  const std::string key = make_drained_host_key(node.name());
+  const std::string value = std::to_string(node.command_id());
+  if (node.role() != proto::NODE_ROLE_HOST || node.is_removed() ||
+      !context.store.get_history().generation.is_unverified() ||
+      context.store.get_replica().find_entry(key).value == value) {
+    co_return Status();
+  }
+  Transaction transaction;
+  transaction.comparisons.push_back({make_node_key(node.name()), node.revision()});
+  transaction.mutations.push_back({key, value});
+  const Result<Revision> revision = co_await context.records.commit(std::move(transaction));
+  co_return revision.get_status();
+}
+
 // I9.
 Future<Status> accept_rollback_risk(ManagerContext& context, std::string host) {
   std::set<std::uint64_t> volume_ids = context.cache.get_host_volume_ids(host);
@@ -288,6 +304,10 @@ Future<Result<admin::v1::Node>> try_drain_node(Operation& operation,
   CO_RETURN_IF_ERROR(progress);
   if (is_outgoing_replica_node(operation.context.cache, node->name())) {
     progress->add_wait_reasons(kReplicaNodeWaitReason);
+  }
+  if (progress->wait_reasons().empty()) {
+    const Status recorded = co_await record_drained_host(operation.context, *node);
+    CO_RETURN_IF_ERROR(recorded);
   }
   if (request.mode() == admin::v1::DrainNodeRequest::WAIT) {
     CO_RETURN_IF_ERROR(validate_drain_complete(node->name(), *progress));

@@ -1,5 +1,7 @@
 #include "manager/nodes/revocation_commands.h"
 
+#include <algorithm>
+
 #include "io/tls/peer_revocations.h"
 #include "io/tls/revocation_list.h"
 #include "manager/command_binding.h"
@@ -10,6 +12,7 @@ namespace {
 
 // The record then has at most 700 kB, and etcd accepts 1.5 MB.
 constexpr int kMaxRevocationCount = 10'000;
+constexpr int kMaxReinstatedCount = 1000;
 
 Future<Result<proto::RevocationRecord>> read_revocations(Operation& operation) {
   return operation.context.records.read_record<proto::RevocationRecord>(kRevocationsKey);
@@ -94,6 +97,19 @@ Result<std::vector<std::string>> list_updated_entries(
   return entries;
 }
 
+// The nodes store the record, so this outlasts a loss of the update key. Dropping the oldest name
+// can only revoke it again.
+void set_reinstated(proto::RevocationRecord& record, const std::string& name, bool is_reinstated) {
+  auto& names = *record.mutable_reinstated_names();
+  names.erase(std::remove(names.begin(), names.end(), name), names.end());
+  if (is_reinstated) {
+    record.add_reinstated_names(name);
+  }
+  if (names.size() > kMaxReinstatedCount) {
+    names.erase(names.begin());
+  }
+}
+
 Future<Status> synchronize_record(Operation& operation) {
   ManagerContext& context = operation.context;
   while (true) {
@@ -155,6 +171,9 @@ Future<Result<admin::v1::Revocations>> try_update_revocation(
     // Without a change too, since the history before a refusal may differ.
     mark_update(operation.context, make_revocation_update_key(entry), transaction);
     has_changed |= update(*record, entry, /*is_only_removed=*/false);
+    if (operation.context.store.get_history().generation.is_unverified()) {
+      set_reinstated(*record, entry, !request.is_revoked());
+    }
   }
   if (has_changed && operation.binding &&
       operation.binding->revocation_revision() != record->revision()) {

@@ -59,19 +59,28 @@ void merge_revocations(const MergeInput& input, PlanValues& values) {
         .value_or(proto::NodeRecord());
   };
   proto::RevocationRecord merged;
+  *merged.mutable_reinstated_names() = current.reinstated_names();
+  // Release 4020294 writes no update key, but leaves precedes_refusal unset.
   for (const RevocationEntry& entry : current.entries()) {
-    if (!input.has_marked_commands || is_superseded(entry)) {
+    if (!input.has_marked_commands || is_superseded(entry) || !entry.precedes_refusal()) {
       *merged.add_entries() = entry;
     } else if (const proto::NodeRecord node = read_node(entry);
                node.command_id() != 0 && node.is_removed()) {
       add_revocation(merged, entry.name(), /*is_only_removed=*/true);
     }
   }
+  const auto former_generation = find_record<proto::GenerationRecord>(input.former, kGenerationKey);
+  const bool has_earlier_refusal = former_generation && former_generation->is_unverified();
   for (const RevocationEntry& entry : former->entries()) {
     const proto::NodeRecord node = read_node(entry);
     const bool was_undrained = node.command_id() != 0 && !node.is_draining();
     if (!is_superseded(entry) && !(entry.is_only_removed() && was_undrained)) {
+      const int entry_count = merged.entries_size();
       add_revocation(merged, entry.name(), entry.is_only_removed());
+      if (merged.entries_size() > entry_count) {
+        merged.mutable_entries(entry_count)
+            ->set_precedes_refusal(entry.precedes_refusal() || !has_earlier_refusal);
+      }
     }
   }
   store_record(values, kRevocationsKey, std::move(merged));

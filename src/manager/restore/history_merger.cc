@@ -264,6 +264,7 @@ class HistoryMerger {
     if (!is_unverified(volume)) {
       volume.set_epoch(get_generation_base(input_.generation));
       nodes_.translate_copies(volume);
+      nodes_.release_drained_witness(volume);
     }
     store_record(values_, key, std::move(volume));
   }

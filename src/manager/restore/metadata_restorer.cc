@@ -99,6 +99,13 @@ bool has_outdated_replica(const RestoreSources& sources, std::uint64_t restore_i
 
 }  // namespace
 
+MetadataRestorer::MetadataRestorer(ManagerContext& context,
+                                   std::shared_ptr<const RevocationStore> revocations)
+    : context_(context), store_(context.store), revocations_(std::move(revocations)) {
+  const proto::RevocationRecord record = revocations_->get_record();
+  store_.set_stored_revocations(record.cluster_id(), record.revision());
+}
+
 void MetadataRestorer::register_methods(RpcServer& server) {
   server.register_method<proto::SyncMetadataRequest, proto::SyncMetadataResponse>(
       {"host", "storage"}, std::bind_front(&MetadataRestorer::sync_metadata, this));
@@ -348,7 +355,8 @@ Result<RestorePlan> MetadataRestorer::make_plan(const Command& command,
 
 Result<RestorePlan> MetadataRestorer::make_former_plan(const RestoreSource& source,
                                                        Evidence evidence,
-                                                       std::set<std::string> absent_nodes) const {
+                                                       std::set<std::string> absent_nodes,
+                                                       std::string presumed_replica_node) const {
   const RestoreSources& sources = session_->sources;
   return plan_restore(
       {.source = source,
@@ -356,11 +364,13 @@ Result<RestorePlan> MetadataRestorer::make_former_plan(const RestoreSource& sour
        .lost_nodes = std::move(absent_nodes),
        .restore_id = session_->generation.restore_id(),
        .has_every_confirmed_command = sources.has_every_confirmed_command(source, evidence),
-       .discarded = sources.list_discarded_records(source)});
+       .discarded = sources.list_discarded_records(source),
+       .presumed_replica_node = std::move(presumed_replica_node)});
 }
 
 // A refusal may have revoked a node again, whose report its lift needs. This manager accepts that
-// node once the other nodes have verified that the lift reinstates it.
+// node once the other nodes have verified that the lift reinstates it. The node counts toward that
+// quorum, because it cannot have confirmed a later revocation of itself.
 void MetadataRestorer::admit_reinstated_nodes(const Command& command) const {
   const RestoreSources& sources = session_->sources;
   const RestoreSource* current = sources.select_source(Evidence::kCurrent);
@@ -380,7 +390,7 @@ void MetadataRestorer::admit_reinstated_nodes(const Command& command) const {
   const std::set<std::string> former_names = list_revoked_names(*former_record);
   std::set<std::string> revoked_names = list_revoked_names(revocations_->get_record());
   std::set<std::string> absent_nodes = command.lost_nodes;
-  bool has_revoked_node = false;
+  std::vector<std::string> reinstated_names;
   for (const proto::NodeRecord& node : list_snapshot_nodes(former->snapshot)) {
     const std::string& name = node.name();
     const auto current_node = parse_record<proto::NodeRecord>(
@@ -389,16 +399,24 @@ void MetadataRestorer::admit_reinstated_nodes(const Command& command) const {
       absent_nodes.insert(name);
     } else if (is_reporting_node(node) && !former_names.contains(name) &&
                !find_snapshot_entry(current->snapshot, make_revocation_update_key(name)).value &&
-               revoked_names.erase(name) > 0) {
+               revoked_names.contains(name)) {
       absent_nodes.insert(name);
-      has_revoked_node |= !check_revocation({.name = name}).is_ok();
+      reinstated_names.push_back(name);
     }
   }
-  if (has_revoked_node) {
-    const Result<RestorePlan> plan = make_former_plan(*former, evidence, std::move(absent_nodes));
-    if (plan.is_ok() && plan->is_source_verified) {
-      set_revoked_names(std::move(revoked_names));
+  bool has_admitted_node = false;
+  for (const std::string& name : reinstated_names) {
+    if (!check_revocation({.name = name}).is_ok()) {
+      const Result<RestorePlan> plan = make_former_plan(*former, evidence, absent_nodes, name);
+      if (!plan.is_ok() || !plan->is_source_verified) {
+        continue;
+      }
+      has_admitted_node = true;
     }
+    revoked_names.erase(name);
+  }
+  if (has_admitted_node) {
+    set_revoked_names(std::move(revoked_names));
   }
 }
 

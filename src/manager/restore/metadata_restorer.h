@@ -19,8 +19,7 @@ namespace twinblk {
 // describes it.
 class MetadataRestorer {
  public:
-  MetadataRestorer(ManagerContext& context, std::shared_ptr<const RevocationStore> revocations)
-      : context_(context), store_(context.store), revocations_(std::move(revocations)) {}
+  MetadataRestorer(ManagerContext& context, std::shared_ptr<const RevocationStore> revocations);
 
   // `server` must be destroyed before this object.
   void register_methods(RpcServer& server);
@@ -76,7 +75,8 @@ class MetadataRestorer {
   Status check_session_callers();
   Result<RestorePlan> make_plan(const Command& command, const FormerPlans& former_plans) const;
   Result<RestorePlan> make_former_plan(const RestoreSource& source, Evidence evidence,
-                                       std::set<std::string> absent_nodes) const;
+                                       std::set<std::string> absent_nodes,
+                                       std::string presumed_replica_node = {}) const;
   // Returns the verified ones, which may lift the refusals of `plan`.
   Result<FormerPlans> make_former_plans(const Command& command, const RestorePlan& plan) const;
   Future<Status> finish_restore(const Command& command, proto::GenerationRecord generation);

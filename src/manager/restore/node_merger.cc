@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "manager/nodes/device_history.h"
+#include "metadata/lease/witness_host.h"
 
 namespace twinblk {
 namespace {
@@ -118,6 +119,19 @@ std::uint64_t NodeMerger::translate_generation(const proto::VolumeRecord& volume
                                               get_volume_shard(*former_node, volume).incarnation());
   store_record(values_, key, *std::move(node));
   return generation;
+}
+
+// The drain has shown that the witness's device has no commit mark of the volume.
+void NodeMerger::release_drained_witness(proto::VolumeRecord& volume) const {
+  const proto::Fragment* open = find_open_fragment(volume);
+  const std::string witness = open != nullptr ? get_witness_host(*open) : "";
+  const auto node = find_record<proto::NodeRecord>(values_, make_node_key(witness));
+  const auto drain = values_.find(make_drained_host_key(witness));
+  if (open != nullptr && node && node->is_draining() && drain != values_.end() &&
+      drain->second == std::to_string(node->command_id()) &&
+      is_witness_device(*open, get_volume_shard(*node, volume).device_generation())) {
+    volume.mutable_fragments()->rbegin()->mutable_copies()->rbegin()->clear_witness_host();
+  }
 }
 
 void NodeMerger::translate_copies(proto::VolumeRecord& volume) {

@@ -18,6 +18,8 @@ class NodeMerger {
   void merge_nodes();
   // Makes the copies in a former record name the same devices as before. Call merge_nodes() first.
   void translate_copies(proto::VolumeRecord& volume);
+  // Clears the witness of the translated record, if that host was drained during the refusal.
+  void release_drained_witness(proto::VolumeRecord& volume) const;
 
  private:
   void copy_node(const proto::NodeRecord& node);

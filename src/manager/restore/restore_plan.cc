@@ -1,5 +1,6 @@
 #include "manager/restore/restore_plan.h"
 
+#include <absl/functional/function_ref.h>
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
@@ -60,6 +61,13 @@ class RestorePlanner {
       refuse_exports(plan_.values);
     }
     add_known_revocations();
+    if (!general_cause_.empty()) {
+      update_revocations([](proto::RevocationRecord& record) {
+        for (proto::RevocationRecord::Entry& entry : *record.mutable_entries()) {
+          entry.set_precedes_refusal(true);
+        }
+      });
+    }
     advance_volume_ids();
     advance_group_table();
     plan_.is_source_verified = general_cause_.empty();
@@ -78,6 +86,7 @@ class RestorePlanner {
     }
     if (!needs_evidence) {
       take_nested_values(plan_.values, kRefusalKeyPrefix);
+      update_revocations(&proto::RevocationRecord::clear_reinstated_names);
     }
     advance_history(needs_evidence);
     return std::move(plan_);
@@ -460,6 +469,9 @@ class RestorePlanner {
   }
 
   bool has_contained_replica(const std::string& name) const {
+    if (name == input_.presumed_replica_node) {
+      return true;
+    }
     const auto report = input_.reports.find({name, 0});
     // A state directory from before a refusal may have been absent while another one confirmed.
     return report != input_.reports.end() && has_current_replica(report->second) &&
@@ -698,7 +710,8 @@ class RestorePlanner {
     }
   }
 
-  // The source may precede them. A name that they have reinstated returns only with a lift.
+  // The source may precede them. A name that they lack returns only with a lift, unless a command
+  // has reinstated it during a refusal.
   void add_known_revocations() {
     const proto::RevocationRecord& known = input_.known_revocations;
     if (known.cluster_id() != plan_.history.generation.cluster_id() ||
@@ -711,6 +724,11 @@ class RestorePlanner {
     const bool follows_refusal =
         !input_.refusals.empty() &&
         get_revision_generation(known.revision()) > input_.refusals.front().min_generation();
+    *record.mutable_reinstated_names() = known.reinstated_names();
+    for (const std::string& name : known.reinstated_names()) {
+      plan_.values[make_revocation_update_key(name)] = std::to_string(known.revision());
+      erase_revocation(record, name, /*is_only_removed=*/false);
+    }
     for (const proto::RevocationRecord::Entry& entry : known.entries()) {
       if (follows_refusal) {
         plan_.values[make_revocation_update_key(entry.name())] = std::to_string(known.revision());
@@ -718,6 +736,13 @@ class RestorePlanner {
       add_revocation(record, entry.name(), entry.is_only_removed());
     }
     store_record(plan_.values, kRevocationsKey, std::move(record));
+  }
+
+  void update_revocations(absl::FunctionRef<void(proto::RevocationRecord&)> update_record) {
+    if (auto record = find_record<proto::RevocationRecord>(plan_.values, kRevocationsKey)) {
+      update_record(*record);
+      store_record(plan_.values, kRevocationsKey, *std::move(record));
+    }
   }
 
   void advance_volumes() {
@@ -863,9 +888,27 @@ class RestorePlanner {
     }
   }
 
+  // True if no node has a name, a journal or a device of the source's cluster, which may still run.
+  // With its id, their positions would prove a rollback to it, and its restore would merge them.
+  bool is_new_cluster() const {
+    const auto is_new_node = [this](const auto& entry) {
+      const proto::MetadataPosition& position = entry.second.position();
+      const proto::DeviceOrigin& device = position.device();
+      const bool has_blank_device = position.has_device() && device.map_id() == 0 &&
+                                    device.volume_ids().empty() && device.max_root_volume_id() == 0;
+      return !revisions_.contains(make_node_key(entry.first.first)) && device.cluster_id() == 0 &&
+             entry.second.drive_positions().empty() &&
+             position.cluster_id() != plan_.history.generation.cluster_id() &&
+             (position.is_provisional() || has_blank_device);
+    };
+    return input_.former_plans != nullptr && !input_.source.is_etcd && !input_.reports.empty() &&
+           std::ranges::all_of(input_.reports, is_new_node);
+  }
+
   void advance_history(bool needs_evidence) {
+    const std::uint64_t cluster_id =
+        is_new_cluster() ? input_.restore_id : plan_.history.generation.cluster_id();
     proto::GenerationRecord& record = plan_.history.generation;
-    const std::uint64_t cluster_id = record.cluster_id();
     record.Clear();
     record.set_is_unverified(needs_evidence);
     record.mutable_refusals()->Add(refusals_.begin(), refusals_.end());

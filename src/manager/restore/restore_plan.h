@@ -34,6 +34,7 @@ struct RestoreInput {
   bool abandons_refusals = false;             // Those of `refusals` that the plan does not lift.
   proto::RevocationRecord known_revocations;  // The newest that the manager or a node has stored.
   std::string lost_object;                    // As in proto::GenerationRecord.
+  std::string presumed_replica_node;  // It counts as having a replica that the source contains.
 };
 
 struct RestorePlan {

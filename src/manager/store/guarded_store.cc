@@ -11,6 +11,7 @@
 #include "base/probe.h"
 #include "manager/store/image_table.h"
 #include "manager/store/records.h"
+#include "metadata/revocations.h"
 
 namespace twinblk {
 namespace {
@@ -500,6 +501,15 @@ Future<Status> GuardedStore::verify_store() {
   co_return Status();
 }
 
+// The removal of a replica node revokes it, so this shows its loss even if only removed nodes run.
+bool GuardedStore::lacks_stored_revocations() const {
+  const Revision revision = stored_revocations_.revision();
+  return check_state().is_ok() &&
+         stored_revocations_.cluster_id() == history_.generation.cluster_id() &&
+         get_revision_generation(revision) == history_.generation.generation() &&
+         revision > replica_.find_entry(kRevocationsKey).revision;
+}
+
 Future<Status> GuardedStore::load_snapshot() {
   Result<KeyValueList> list = co_await raw_store_.read_prefix("");
   CO_RETURN_IF_ERROR(list);
@@ -511,11 +521,18 @@ Future<Status> GuardedStore::load_snapshot() {
   node_keys_.clear();
   latest_map_version_ = 0;
   latest_map_revision_ = 0;
-  history_.generation = *std::move(generation);
+  history_.generation = *generation;
   latest_revision_ = 0;
   load_time_ = loop_.get_time();
   loaded_revision_ = add_base(list->revision);
   CO_RETURN_IF_ERROR(apply_entries(*std::move(list)));
+  if (lacks_stored_revocations()) {
+    *generation->mutable_witness() = history_.get_position();
+    generation->mutable_witness()->set_latest_revision(stored_revocations_.revision());
+    generation->set_witness_name(kManagerWitnessName);
+    const Status status = co_await record_rollback(*std::move(generation));
+    co_return status.get_code() == ErrorCode::kRefused ? Status() : status;
+  }
   needs_snapshot_ = false;
   co_return Status();
 }

@@ -62,6 +62,12 @@ class GuardedStore final : public MetadataStore {
   // fails.
   Future<Status> report_lost_object(MetadataHistory history, std::string node_name,
                                     std::string lost_object);
+  // Call it at the start. If etcd lacks these revocations of an earlier process, it was rolled
+  // back.
+  void set_stored_revocations(std::uint64_t cluster_id, Revision revision) {
+    stored_revocations_.set_cluster_id(cluster_id);
+    stored_revocations_.set_revision(revision);
+  }
   // The part of verify_position() that applies during a restore.
   Status check_cluster_ids(const std::string& node_name, const proto::MetadataPosition& position);
   std::vector<std::string> list_refused_nodes() const {
@@ -105,6 +111,7 @@ class GuardedStore final : public MetadataStore {
 
   Future<> follow_store();
   Future<Status> verify_store();
+  bool lacks_stored_revocations() const;
   Future<Status> load_snapshot();
   Future<Status> apply_next_changes();
   Status apply_entries(KeyValueList list);
@@ -126,6 +133,7 @@ class GuardedStore final : public MetadataStore {
   TimePoint load_time_;
   TimePoint term_time_;  // When the watch delivered the history records.
   proto::MetadataPosition read_position_;
+  proto::MetadataPosition stored_revocations_;  // Only its cluster_id and revision.
   Revision latest_revision_ = 0;
   Revision term_revision_ = 0;  // etcd's own revision of the terms, after verify_store().
   // The history that wait_for_changes() has returned so far is not a part of etcd's.

@@ -33,6 +33,10 @@ std::uint64_t get_effective_cluster_id(const proto::GenerationRecord& generation
              : generation.cluster_id();
 }
 
+std::string make_drained_host_key(std::string_view name) {
+  return fmt::format("{}drained/{}", kRefusalKeyPrefix, name);
+}
+
 std::string make_deleted_name_key(std::string_view key) {
   return fmt::format("{}deleted/{}", kRefusalKeyPrefix, key);
 }

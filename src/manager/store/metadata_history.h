@@ -35,6 +35,10 @@ std::string make_update_key(std::uint64_t volume_id, std::string_view field_name
 std::string make_revocation_update_key(std::string_view name);
 std::string make_drive_update_key(std::uint64_t drive_id);
 
+// The key exists if a host's drain has completed in an unverified generation, so that its log has
+// nothing of a refused or unlisted volume. Its value is the command_id of the host's record.
+std::string make_drained_host_key(std::string_view name);
+
 // The result exists if a command has deleted the name or image record `key` in an unverified
 // generation. Its value is a revision of that generation.
 std::string make_deleted_name_key(std::string_view key);

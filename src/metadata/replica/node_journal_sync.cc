@@ -211,6 +211,9 @@ proto::MetadataEntry NodeJournal::find_newest_revocations() const {
 
 proto::RestoreReportRequest NodeJournal::make_report() const {
   proto::RestoreReportRequest report = describe_contents();
+  if (const proto::MetadataPosition position = make_request_position(); position.has_device()) {
+    *report.mutable_position()->mutable_device() = position.device();
+  }
   report.set_shard_index(shard_index_);
   report.set_incarnation(is_registered_ ? incarnation_ : 0);
   for (const auto& [restore_id, contents] : former_contents_) {

@@ -219,6 +219,30 @@ TEST_F(AddedReplicaNodeTest, RemovalWithoutAcceptedMetadataLossCreatesNoSecondQu
   expect_confirmed_volumes();
 }
 
+TEST_F(AddedReplicaNodeTest, ManagerThatStoredARemovalDetectsItsRollback) {
+  crash_nodes(NodeType::kManager);
+  for (SimulatedNode* manager : cluster.list_nodes(NodeType::kManager)) {
+    manager->revocations = std::make_shared<RevocationStore>();
+  }
+  start_nodes(NodeType::kManager);
+  simulator.run_for(3s);
+  replace_replica_nodes({"storage1", "storage2"});
+  remove_node("storage1");
+  try_creation("first");
+  run_only({"storage1", "storage2"}, etcd_snapshot);
+  expect_rollback_reported();
+  try_creation("second");
+  EXPECT_THAT(confirmed_names, testing::ElementsAre("first"));
+  start_nodes(NodeType::kStorage);
+  start_nodes(NodeType::kHost);
+  EXPECT_THAT(restore_backup()->refused_volumes(), testing::IsEmpty());
+  crash_nodes(NodeType::kManager);
+  start_nodes(NodeType::kManager);
+  simulator.run_for(3s);
+  expect_confirmed_volumes();
+}
+
+// The managers lose their state directories too.
 TEST_F(AddedReplicaNodeTest, NodeRemovedWithAcceptedLossConfirmsNothingOnARolledBackEtcd) {
   replace_replica_nodes({"storage1", "storage2"});
   remove_node("storage1");

@@ -1,7 +1,6 @@
 // I21: a node can prove a rollback of etcd, but cannot invent one.
 
 #include "metadata/replica/metadata_replica.h"
-#include "support/checkers/targets/target_check.h"
 #include "support/cluster/restore_fixture.h"
 
 namespace twinblk {
@@ -101,9 +100,11 @@ TEST_F(RollbackClaimTest, NodesOfAClusterThatStartedFromABackupAreNoWitnesses) {
     cluster.start_node(cluster.get_node(name));
   }
   simulator.run_for(10s);
-  const bool is_stopped = simulator.run_until_ready(cluster.get_status())->is_restore_needed();
-  expect_at_most("stopped_cluster_count", is_stopped ? 1 : 0, 0,
-                 ExpectedFailure{.regression_limit = 1});
+  const auto status = simulator.run_until_ready(cluster.get_status());
+  EXPECT_FALSE(status->is_restore_needed());
+  EXPECT_THAT(status->warnings(),
+              testing::Contains(testing::HasSubstr("storage4 is refused: its state directory")));
+  ASSERT_OK(get_status(create_detached_volume("created")));
 }
 
 }  // namespace

@@ -391,12 +391,13 @@ Future<Status> SimulatedCluster::start_shards(SimulatedNode& node) {
   NodeProcess& process = *node.process;
   if (node.type == NodeType::kManager) {
     const std::string address = make_address(node.name, 0);
-    Result<std::unique_ptr<Manager>> manager =
-        start_manager(process.loop, process.network, process.store,
-                      {.node_name = node.name,
-                       .rack = node.rack,
-                       .listen_address = address,
-                       .master_key_source = options_.key_source});
+    Result<std::unique_ptr<Manager>> manager = start_manager(
+        process.loop, process.network, process.store,
+        {.node_name = node.name,
+         .rack = node.rack,
+         .listen_address = address,
+         .master_key_source = options_.key_source,
+         .revocations = node.revocations ? node.revocations : std::make_shared<RevocationStore>()});
     CO_RETURN_IF_ERROR(manager);
     process.manager = *std::move(manager);
   }

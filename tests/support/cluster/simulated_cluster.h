@@ -89,8 +89,9 @@ struct SimulatedNode {
   // While set, each shard starts with these in place of its own. Change them only while stopped.
   std::optional<SimulatedDevice::Snapshot> foreign_device;
   std::optional<std::string> foreign_journal;
-  std::uint64_t label_cluster_id = 0;  // If not zero, the labels of its devices name it.
-  std::size_t added_drive_count = 0;   // These change no shard count.
+  std::uint64_t label_cluster_id = 0;            // If not zero, the labels of its devices name it.
+  std::shared_ptr<RevocationStore> revocations;  // If set, a manager keeps them across its starts.
+  std::size_t added_drive_count = 0;             // These change no shard count.
 };
 
 // Runs the production hosts, storage nodes and managers on a Simulator. Nodes are named host0,

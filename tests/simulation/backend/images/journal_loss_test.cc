@@ -3,7 +3,6 @@
 #include "journal_loss_fixture.h"
 #include "metadata/lease/witness_host.h"
 #include "metadata/record_keys.h"
-#include "support/checkers/targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -206,14 +205,8 @@ TEST_F(JournalLossTest, LiftedVolumeDoesNotWaitForADrainedWitness) {
   }
   ASSERT_NO_FATAL_FAILURE(lift_refusal());
   simulator.run_for(10s);
-  int step_count = find_witness() == witness ? 1 : 0;
-  auto removal = make_request<api::RemoveNodeRequest>(witness);
-  removal.set_accept_rollback_risk(true);
-  ASSERT_OK(get_status(run_command(&Manager::remove_node, removal)));
-  simulator.run_for(10s);
-  step_count += find_witness() == witness ? 1 : 0;
+  EXPECT_NE(find_witness(), witness);
   EXPECT_EQ(read_blocks("idle", {0, 8}), 0);
-  expect_at_most("operator_step_count", step_count, 0, ExpectedFailure{.regression_limit = 1});
 }
 
 TEST_F(JournalLossTest, NewHostIsDrainedDuringARefusal) {

@@ -101,6 +101,44 @@ TEST_F(RefusalLimitsTest, LiftKeepsARevocationThatOnlyTheManagersKnow) {
   EXPECT_THAT(list_revoked_names(), testing::ElementsAre("kept", "revoked-during"));
 }
 
+TEST_F(RefusalLimitsTest, LiftKeepsAReinstatementThatOnlyTheManagersKnow) {
+  start_cluster();
+  set_revoked("kept", true);
+  set_revoked("reinstated", true);
+  take_backup();
+  ASSERT_NO_FATAL_FAILURE(refuse_volumes());
+  set_revoked("reinstated", false);
+  simulator.run_for(3s);
+  for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+    cluster->crash_node(*node, CrashMode::kProcessKill);
+    std::ranges::swap_ranges(node->journals, absent_journals[node->name]);
+  }
+  erase_etcd();
+  for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+    cluster->start_node(*node);
+  }
+  simulator.run_for(5s);
+  ASSERT_EQ(restore_backup(), 0);
+  EXPECT_THAT(list_revoked_names(), testing::ElementsAre("kept"));
+}
+
+// A manager of release 4020294 changes only the record.
+TEST_F(RefusalLimitsTest, LiftKeepsARevocationWithoutAnUpdateKey) {
+  start_cluster();
+  set_revoked("reinstated", true);
+  take_backup();
+  set_revoked("reinstated", false);
+  ASSERT_NO_FATAL_FAILURE(refuse_volumes());
+  SimulatedMetadataServer& etcd = cluster->get_metadata_server();
+  auto record = parse_record<proto::RevocationRecord>(etcd.read_key(kRevocationsKey));
+  add_revocation(*record, "revoked", /*is_only_removed=*/false);
+  Transaction transaction;
+  add_conditional_write(transaction, kRevocationsKey, *record);
+  ASSERT_OK(get_status(etcd.commit(transaction)));
+  ASSERT_NO_FATAL_FAILURE(lift_refusal());
+  EXPECT_THAT(list_revoked_names(), testing::ElementsAre("revoked"));
+}
+
 TEST_F(RefusalLimitsTest, LiftKeepsTheLatestCommandForEachDrive) {
   using Request = api::UpdateDriveRequest;
   options.stripes.drives_per_shard = 3;
