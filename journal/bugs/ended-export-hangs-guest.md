@@ -22,6 +22,9 @@ migration noticed.
 ## Later
 
 A host now keeps every ended export that has a guest, also after the volume's deletion. Both cases are in that test, and failed
-before. The restart stays open as `restart_hangs_fenced_guest`: the holder cannot tell an ended export from one that its new host
-has not opened yet, and a wrong guess would fail the requests of a live guest. A fix is left to try, as a second reader (a model)
-noted: the restarted host can tell once it has read the volume's record, and could then take the connection and fail its requests.
+before.
+
+The restart followed, as a second reader (a model) proposed. The frontend record names its host and export. A restarted host reads the volume's record for each
+running guest whose socket has not returned after a second. If that export has ended, it listens on the path until the guest or its holder connects, and fails every request.
+A wrong guess would fail a live guest's requests, so the read is linearizable, and a record that a restore has not verified decides nothing.
+The cases `restart` and `deletion_and_planned_restart` of that test cover it; the first was an expected failure. A record of an earlier release names no export, and its guest still waits.

@@ -22,7 +22,7 @@ wait while no manager answers the server, since a restarting host looks the same
 
 ## Later
 
-`test_ended_mapping_fails_while_no_manager_answers` is the expected failure of the remaining wait. An independent tester (a model;
+`test_ended_mapping_fails_while_no_manager_answers` was the expected failure of the remaining wait. An independent tester (a model;
 part: clients) found two more mistakes in the same decision. Both tests failed before.
 
 | Script | Cause and fix | Test |
@@ -33,3 +33,6 @@ part: clients) found two more mistakes in the same decision. Both tests failed b
 The first version of that fix asked `ShowSnapshot`, and a tester (a model) of the fixes broke it: `mapped_snapshot_end_is_misjudged`.
 A renamed or deleted volume looked like an end, and another host's export like none. `ListSnapshots` now returns the ids of the exports
 with a name, from which the server computes their sockets' names. The same test covers the deletion and the other host, and failed before.
+
+The wait for a manager is gone too, if the host has learned of the end. An export that ends with an NBD client leaves an empty file `SOCKET.ended`, which the mapping
+checks first, and a mapping now always keeps one connection. A shard keeps its last 256 such files, and a start of the host removes them. Without one, only a manager knows.

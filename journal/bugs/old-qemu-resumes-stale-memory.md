@@ -8,14 +8,15 @@ first read the served flag, nothing can keep the guest from running.
 **Fix.** A possible destination that negotiates `LOG_SHMFD` without `STATUS` is refused at its start, so the migration never begins. A
 frontend that may be reconnecting after a restart of the host is not refused, because it may have a running guest.
 
-**Rejected.** Withholding `LOG_ALL` from the source would also prevent saving such a VM, and migrating it to a newer QEMU.
-
 **Test.** `DestinationThatCannotBeBlockedIsRefused`, with a scripted frontend; it failed before. No older QEMU was run.
 
 **Cost.** No vhost-user migration to QEMU before 7.2, or to another frontend without `STATUS`. Such a second VM fails to start while
 the first is connected, where it waited.
 
-**Limit.** A restore from a file is no destination of an open migration. If host and holder ended while a running guest was being
-saved, such a QEMU resumes it without its disk. `OldFrontendDoesNotResumeASavedGuestWithoutAConfirmedStop` is the expected
-failure. Until the rings' addresses arrive, its messages equal those of a boot, and after them it awaits no reply, so only refusing
-every such QEMU would prevent it.
+**A restore from a file** is no destination of an open migration. If host and holder ended while a running guest was being saved, such a QEMU
+resumed it with stale memory. Until the rings' addresses arrive, its messages equal those of a boot, and after them it awaits no reply. So the save
+is prevented instead: once a frontend has negotiated `LOG_SHMFD` without `STATUS`, `GET_FEATURES` omits `LOG_ALL`. QEMU asks again in `vhost_dev_init`,
+and then installs a migration blocker. `FrontendWithoutStatusCannotSaveItsGuest` checks the reply; no older QEMU was run.
+
+That was rejected at first for its cost, which remains: a VM on QEMU before 7.2 with a vhost-user disk can be neither saved nor migrated, even to a
+newer QEMU. One that connected before the upgrade keeps its dirty log, and the old risk, until it reconnects. NBD disks are not affected.

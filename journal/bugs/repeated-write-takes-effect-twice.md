@@ -6,9 +6,10 @@
 **Cause.** The host ends while a write is in the log but unanswered. Recovery keeps it, another client overwrites the block, and the frontend's
 reconnection submits the write again. Reads can see the first write, the second, and the first again. This is the likely cause of both histories, and not a proven one.
 
-**Fix.** From its start until the frontend's first request, a host records the whole blocks that writes overwrite (`OverwriteTracker`). A repeated write omits
+**Fix.** From its start until a second after the frontend's first request, a host records the whole blocks that writes overwrite (`OverwriteTracker`). A repeated write omits
 them, after it has waited for the unfinished ones. It began before the host started, so it may be ordered just before those writes, whether or not it had taken effect.
-That needs no knowledge of the log, and no format changes.
+That needs no knowledge of the log, and no format changes. The first version stopped recording at the first request, and the script still failed:
+its frontend enables one ring before it starts the next.
 
 | Rejected on paper | Why |
 |---|---|

@@ -8,7 +8,7 @@ waited for the probes of both.
 
 **Fix.** It waits only until the answers give two copies, and gives every avoided host 20 ms. The script's stalls are 179 to 210 ms.
 
-**Limit.** A second silent host that has not failed as a mirror within 10 s is still awaited for 1 s, because it would be preferred.
+A second silent host that had not failed as a mirror within 10 s was still awaited for 1 s, because it would be preferred. While a copy is suspect,
+it now gets 20 ms if the others' answers give two copies without a suspect or draining one.
 
-**Test.** `MirrorSelectionTest.PausedMirrorIsReplacedPromptlyByOneThatFailedRecently`.
-`AnotherSilentHostDoesNotDelayTheReplacement` is the expected failure of the limit.
+**Test.** `MirrorSelectionTest.PausedMirrorIsReplacedPromptlyByOneThatFailedRecently` and `AnotherSilentHostDoesNotDelayTheReplacement`, which was an expected failure.

@@ -1,3 +1,4 @@
+#include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 
@@ -96,6 +97,23 @@ std::string get_export_name(const std::string& nbd_uri) {
   return absl::StrReplaceAll(path.substr(path.rfind('/') + 1), {{"%40", "@"}});
 }
 
+// True if the host has recorded the export's end beside its socket.
+bool has_end_marker(const std::string& nbd_uri) {
+  constexpr std::string_view kParameter = "?socket=";
+  const std::size_t start = nbd_uri.find(kParameter);
+  if (start == std::string::npos) {
+    return false;
+  }
+  std::string path;
+  for (std::size_t index = start + kParameter.size(); index < nbd_uri.size(); ++index) {
+    const bool is_encoded = nbd_uri[index] == '%';
+    path += is_encoded ? absl::HexStringToBytes(nbd_uri.substr(index + 1, 2))
+                       : nbd_uri.substr(index, 1);
+    index += is_encoded ? 2 : 0;
+  }
+  return ::access((path + std::string(kEndMarkerSuffix)).c_str(), F_OK) == 0;
+}
+
 // False if no manager answers.
 bool query_export_end(AdminClient& client, const MappingOptions& options) {
   if (const std::string name = get_export_name(options.nbd_uri);
@@ -176,6 +194,9 @@ Status unmap_volume(const Invocation& invocation, const MappingOptions& options)
 
 Status serve_file(const Invocation& invocation, const MappingOptions& options) {
   ExportClient export_client(options.nbd_uri, [&] {
+    if (has_end_marker(options.nbd_uri)) {
+      return true;
+    }
     // A mapping outlives certificates, so each query loads them again.
     Result<AdminClient> client = connect_to_cluster(invocation);
     return client.is_ok() && query_export_end(*client, options);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <openssl/sha.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -27,8 +28,14 @@ struct CombinedExport final : Export {
   bool may_peer_access(ByteRange range) override {
     return connections->may_access_range(range, nullptr);
   }
-  void notify_end() override { vhost_user->notify_end(); }
+  void notify_end() override {
+    vhost_user->notify_end();
+    if (nbd->has_connections()) {
+      mark_ended();
+    }
+  }
 
+  std::function<void()> mark_ended;
   std::shared_ptr<ConnectionGroup> connections;
   std::unique_ptr<Export> nbd;
   std::unique_ptr<Export> vhost_user;
@@ -84,9 +91,10 @@ void remove_stale_export_sockets(const std::filesystem::path& directory) {
     if (std::ranges::count(kSuffixes, entry->path().extension().native()) != 0) {
       // A file that remains is in use or harmless.
       std::ignore = remove_stale_socket(entry->path());
-    } else if (entry->path().extension() == vhost_user::kFrontendRecordSuffix &&
-               std::ranges::count(kSuffixes, entry->path().stem().extension().native()) != 0 &&
-               !vhost_user::load_frontend_record(entry->path())) {
+    } else if (std::ranges::count(kSuffixes, entry->path().stem().extension().native()) != 0 &&
+               (entry->path().extension() == kEndMarkerSuffix ||
+                (entry->path().extension() == vhost_user::kFrontendRecordSuffix &&
+                 !vhost_user::load_frontend_record(entry->path())))) {
       unlink(entry->path().c_str());
     }
   }
@@ -105,11 +113,23 @@ Result<std::unique_ptr<Export>> SocketExportFactory::create_export(const ExportN
                                connections, group_, make_export_label(name.instance));
   RETURN_IF_ERROR(vhost_user);
   auto result = std::make_unique<CombinedExport>();
+  result->mark_ended = [this, path = get_nbd_socket_path(name)] { create_end_marker(path); };
   result->connections = connections;
   result->nbd =
       create_nbd_server(loop_, *std::move(listener), name.volume_name, volume, connections);
   result->vhost_user = *std::move(vhost_user);
   return result;
+}
+
+void SocketExportFactory::create_end_marker(const std::string& socket_path) {
+  constexpr std::size_t kMaxMarkerCount = 256;
+  const std::string& path = end_markers_.emplace_back(socket_path + std::string(kEndMarkerSuffix));
+  // Without it, a mapping asks a manager.
+  ::mknod(path.c_str(), S_IFREG | 0600, 0);
+  if (end_markers_.size() > kMaxMarkerCount) {
+    ::unlink(end_markers_.front().c_str());
+    end_markers_.pop_front();
+  }
 }
 
 std::vector<EarlierGuest> SocketExportFactory::list_earlier_guests() const {

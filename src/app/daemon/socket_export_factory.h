@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <cstddef>
+#include <deque>
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -17,6 +18,9 @@ inline constexpr std::size_t kMaxSocketDirectoryBytes = 78;
 
 inline constexpr std::string_view kNbdSuffix = ".nbd";
 inline constexpr std::string_view kVhostUserSuffix = ".vhu";
+// An empty file with this suffix after an NBD socket's path tells its clients that the export
+// ended.
+inline constexpr std::string_view kEndMarkerSuffix = ".ended";
 
 // Returns DIRECTORY/VOLUME.INSTANCE with `suffix`. If that is too long or VOLUME is not a plain
 // file name, it returns DIRECTORY/HASH with `suffix`. Distinct names give distinct paths.
@@ -48,11 +52,13 @@ class SocketExportFactory final : public ExportFactory {
   std::string make_export_label(const std::string& instance) const {
     return host_ + "/" + instance;
   }
+  void create_end_marker(const std::string& socket_path);
 
   UringEventLoop& loop_;
   std::string host_;
   std::filesystem::path directory_;
   std::optional<gid_t> group_;
+  std::deque<std::string> end_markers_;  // The paths of the latest ones.
 };
 
 }  // namespace twinblk

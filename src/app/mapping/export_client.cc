@@ -37,10 +37,14 @@ Result<NbdHandle> connect_to_export(const std::string& nbd_uri, TimePoint deadli
 
 Status ExportClient::refresh_size() {
   // NBD reports the size only in the handshake.
-  const Result<NbdHandle> connection =
+  Result<NbdHandle> connection =
       connect_to_export(nbd_uri_, get_current_time() + kHandshakeTimeout);
   RETURN_IF_ERROR(connection);
   size_bytes_ = nbd_get_size(connection->get());
+  // The host marks the end only of an export that has a client.
+  if (const std::scoped_lock lock(connections_mutex_); idle_connections_.empty()) {
+    idle_connections_.push_back(*std::move(connection));
+  }
   return {};
 }
 

@@ -61,6 +61,8 @@ TEST_F(RepeatedGuestWriteTest, WritesTheOtherBlocks) {
 }
 
 TEST_F(RepeatedGuestWriteTest, DoesNotUndoALaterWriteOfAnotherQueue) {
+  client.close_connection();
+  replace_client({.queue_count = 2, .enables_each_ring_at_once = true});
   interrupt_guest_write(/*is_applied=*/true, /*queue_index=*/1);
   client.get_memory()[kTwoPages.size_bytes] = std::byte{'N'};
   submit_request(0, VIRTIO_BLK_T_OUT, 0, {{.size_bytes = kBlockSize, .offset = 2 * kBlockSize}});

@@ -435,6 +435,8 @@ proto::VolumeReport VolumeController::create_report() const {
   }
   if (export_.is_ok() && *export_ != nullptr) {
     report.set_guest_problem((*export_)->describe_guest_problem());
+    report.set_has_vhost_user_guest((*export_)->has_dependent_guest());
+    report.set_is_unused(!report.has_vhost_user_guest() && !(*export_)->has_connections());
   }
   return report;
 }

@@ -1,6 +1,7 @@
 #include "manager/volumes/migration.h"
 
 #include "manager/keys/root_keys.h"
+#include "manager/status/fleet_survey.h"
 #include "manager/volumes/attachment.h"
 #include "manager/volumes/volume_catalog.h"
 #include "manager/volumes/volume_host_call.h"
@@ -99,6 +100,28 @@ Future<Result<proto::AdoptVolumeResponse>> wait_for_destination(Operation& opera
                                                                   migration.destination(), request);
 }
 
+// A guest that never writes leaves its migration in MOVED, long after the source's VM has exited.
+Future<Status> check_return_has_guest(ManagerContext& context, proto::VolumeRecord record) {
+  const FleetSurvey survey =
+      co_await survey_shards(context, list_volume_shards(context.cache, record), record.id());
+  std::map<std::string, proto::VolumeReport> reports;
+  for (const auto& [shard, report] : survey) {
+    if (report.is_ok() && !report->volumes().empty()) {
+      reports[shard.node_name] = report->volumes(0);
+    }
+  }
+  const Migration& migration = record.migration();
+  const proto::VolumeReport& source = reports[migration.source()];
+  if (source.is_unused() && reports[migration.destination()].has_vhost_user_guest()) {
+    co_return make_error(
+        ErrorCode::kFailedPrecondition,
+        "volume {0} has moved to {1}, where a VM uses it, and no guest is connected "
+        "on {2}; to return it anyway, stop that VM first",
+        record.name(), migration.destination(), migration.source());
+  }
+  co_return Status();
+}
+
 Future<Result<api::Volume>> describe_current_volume(Operation& operation, std::string name) {
   const Result<NamedVolume> volume = co_await read_named_volume(operation, std::move(name));
   CO_RETURN_IF_ERROR(volume);
@@ -174,6 +197,10 @@ Future<Result<api::Volume>> try_abort_migration(Operation& operation,
                          "it; keep that guest, or migrate it back",
                          record.name(), record.migration().source(),
                          record.migration().destination());
+  }
+  if (record.migration().phase() == Migration::MOVED) {
+    const Status status = co_await check_return_has_guest(operation.context, record);
+    CO_RETURN_IF_ERROR(status);
   }
   if (is_migration_open(record.migration()) && record.migration().phase() != Migration::RETURNING) {
     cancel_migration(record);

@@ -13,7 +13,6 @@ from pathlib import Path
 import pytest
 
 from driver_installation import find_server_pid
-from known_bugs import expect_known_bug
 from local_cluster import MIB, LocalCluster, Volume, run_program, wait_until
 from namespaces import enter_namespace
 from nbd_client import verify_bytes
@@ -175,8 +174,7 @@ def test_ended_mapping_fails_while_no_manager_answers(
             has_failed = reader.poll() is not None
             cluster.start_node("manager0")
             assert reader.wait(timeout=60) == 1
-    with expect_known_bug("ended_mapping_waits_for_a_manager"):
-        assert has_failed
+    assert has_failed
 
 
 def test_ended_mapping_fails_during_a_later_migration_from_its_host(mapping: Mapping) -> None:

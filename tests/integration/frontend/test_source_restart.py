@@ -172,6 +172,20 @@ def test_write_of_the_stopped_source_does_not_take_the_volume_from_the_destinati
     wait_until(lambda: get_phase(guest) == "completed", "the migration completes")
 
 
+def test_abort_does_not_take_the_volume_from_the_only_guest(guest: MigratingGuest) -> None:
+    guest.start_memory_copy(should_pause_before_switchover=False)
+    destination = switch_over(guest)
+    guest.run_migrate_command("--commit")
+    guest.source.quit_process()
+
+    assert "stop that VM first" in guest.run_migrate_command("--abort", expected_exit_code=1)
+
+    assert get_phase(guest) == "moved"
+    destination.run_command("dd if=/dev/vda of=/dev/null count=1 iflag=direct")
+    destination.quit_process()
+    guest.run_migrate_command("--abort")
+
+
 def test_write_that_the_stopped_source_repeats_after_a_reconnect_does_not_undo_a_commit(
     guest: MigratingGuest
 ) -> None:

@@ -141,6 +141,10 @@ Status Client::start_device(bool should_enable) {
       memory_file_.get()));
   for (std::uint32_t index = 0; index < rings_.size(); ++index) {
     RETURN_IF_ERROR(start_ring(index));
+    if (options_.enables_each_ring_at_once) {
+      RETURN_IF_ERROR(
+          send_command(MessageType::kSetRingEnable, encode_payload(RingState{index, 1})));
+    }
   }
   for (std::uint32_t index = 0; index < rings_.size(); ++index) {
     RETURN_IF_ERROR(send_command(MessageType::kSetRingEnable,

@@ -16,6 +16,7 @@ struct ClientOptions {
   std::uint64_t data_bytes = kMiB;  // Guest memory for payloads, which starts at guest address 0.
   std::uint64_t features = kFeatures & ~kFeatureLogAll;
   std::uint64_t protocol_features = kProtocolFeatures & ~(kProtocolStatus | kProtocolSharedLog);
+  bool enables_each_ring_at_once = false;  // Otherwise after it has started all, as QEMU does.
   // Waits until the socket may be readable. Returns false after a timeout.
   std::function<bool(int socket)> wait_for_input;
 };

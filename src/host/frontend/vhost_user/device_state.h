@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -41,9 +42,10 @@ struct ExportState {
   std::filesystem::path socket_path;
   std::shared_ptr<ConnectionGroup> group;
   FrontendArbiter arbiter;
-  // Set from a restart of the host until the first fetch, which follows the start of every ring.
-  // Until then, every unfinished request began before the overwrites.
+  // Set from a restart of the host until the frontend has had time to start every ring.
   std::shared_ptr<OverwriteTracker> overwrites;
+  // By index. Only the unfinished requests of the other queues began before all overwrites.
+  std::bitset<kMaxQueueCount> fetched_queues;
   Semaphore budget{kBudgetBytes};
   std::size_t deferred_request_count = 0;  // See RequestQueue::serve_deferred_request().
   std::shared_ptr<MappingBudget> mapping_budget = std::make_shared<MappingBudget>();

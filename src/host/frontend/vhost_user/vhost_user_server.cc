@@ -63,7 +63,9 @@ class Server final : public Export {
   Future<> track_overwrites() {
     constexpr Duration kOwnerPollInterval = std::chrono::seconds(1);
     shared_.overwrites = shared_.group->get_overwrites().start_tracking();
-    while (shared_.overwrites && shared_.arbiter.has_owner()) {
+    // A frontend may enable one ring before it starts the next.
+    for (bool has_fetched = false; !has_fetched && shared_.arbiter.has_owner();) {
+      has_fetched = shared_.fetched_queues.any();
       co_await shared_.loop.sleep_for(kOwnerPollInterval);
     }
     shared_.overwrites.reset();

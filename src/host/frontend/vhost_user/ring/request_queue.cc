@@ -93,7 +93,9 @@ void RequestQueue::update_mapping() {
     if (ring.is_ok()) {
       ring_ = *std::move(ring);
       device_.frontend.state->restore_size_tag(ring_->get_size_tag());
-      overwrites_ = ring_->has_resubmissions() ? shared_.overwrites : nullptr;
+      overwrites_ = ring_->has_resubmissions() && !shared_.fetched_queues.test(index_)
+                        ? shared_.overwrites
+                        : nullptr;
       requests_.resize(options_.size);
       small_requests_.resize(options_.size);
     }
@@ -269,7 +271,7 @@ bool RequestQueue::fetch_requests() {
     return false;
   }
   is_fetching_ = true;
-  shared_.overwrites.reset();
+  shared_.fetched_queues.set(index_);
   std::uint64_t cost_bytes = 0;
   do {
     cost_bytes += fetch_request();

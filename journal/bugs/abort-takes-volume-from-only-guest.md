@@ -1,0 +1,18 @@
+# `--abort` took a migrated volume from its running guest
+
+**Found by** an independent tester (a model; part: clients), as a lead without a script.
+
+**Cause.** A disk that its guest never writes stays in `moved`, also after `--commit` and the exit of the source's QEMU. If a later `migrate --to` was refused,
+the operator's `--abort` acted on the earlier migration, and ended the export of the only guest.
+
+**Fix.** In `moved`, the manager asks both hosts. It refuses the abort if a vhost-user guest is connected to the destination, and the source reports that no client is. A host that
+is silent or of an earlier release prevents nothing.
+
+**Rejected.** Completing the migration at `--commit` would break the documented commit before the switchover, after which the source may resume. Completing it at a refused
+`--to` would let a mistyped host name end the source's guest.
+
+**Limit.** An NBD client on the destination is no evidence of a guest, so its volume still returns, as documented.
+
+**Test.** `test_abort_does_not_take_the_volume_from_the_only_guest`.
+
+**Cost.** Such an abort waits for a survey of both hosts.
