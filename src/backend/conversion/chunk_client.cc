@@ -151,10 +151,11 @@ Future<Result<std::vector<BlockCopy>>> ChunkClient::read_group(Attempt& attempt)
     }
   }
   blocks = merge_replicas(attempt.answers, !group.is_unverified() && !attempt.has_silent_source);
+  // An earlier release may have rebuilt every other copy from one that had lost a write.
   if (blocks.is_ok() && attempt.has_silent_source &&
-      !are_weak_blocks_confirmed(attempt.answers, *blocks)) {
+      std::ranges::any_of(*blocks, &BlockCopy::has_weak_checksum)) {
     co_return make_error(ErrorCode::kUnavailable,
-                         "group_index={} has one reachable copy of a block with a CRC32C",
+                         "group_index={} has an unreachable copy of a block with a CRC32C",
                          key.group_index);
   }
   co_return std::move(blocks);

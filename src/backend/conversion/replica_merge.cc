@@ -112,18 +112,4 @@ Result<std::vector<BlockCopy>> merge_replicas(std::span<const ReplicaAnswer> ans
   return blocks;
 }
 
-bool are_weak_blocks_confirmed(std::span<const ReplicaAnswer> answers,
-                               std::span<const BlockCopy> blocks) {
-  for (std::size_t index = 0; index < blocks.size(); ++index) {
-    const auto has_copy = [&](const ReplicaAnswer& answer) {
-      const BlockCopy& copy = answer.blocks[index];
-      return copy.is_valid() && get_rank(copy) == get_rank(blocks[index]);
-    };
-    if (blocks[index].has_weak_checksum && std::ranges::count_if(answers, has_copy) < 2) {
-      return false;
-    }
-  }
-  return true;
-}
-
 }  // namespace twinblk::conversion

@@ -39,8 +39,4 @@ Result<std::vector<BlockCopy>> decode_frozen_blocks(const proto::ReadFrozenChunk
 Result<std::vector<BlockCopy>> merge_replicas(std::span<const ReplicaAnswer> answers,
                                               bool accepts_lower_version);
 
-// True if each of the merged `blocks` that has a weak checksum is intact in at least two `answers`.
-bool are_weak_blocks_confirmed(std::span<const ReplicaAnswer> answers,
-                               std::span<const BlockCopy> blocks);
-
 }  // namespace twinblk::conversion

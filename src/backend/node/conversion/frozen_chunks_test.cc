@@ -9,7 +9,6 @@
 #include "backend/node/conversion/device_freeze.h"
 #include "backend/node/conversion/frozen_chunk_service.h"
 #include "backend/node/store/device_store_fixture.h"
-#include "support/checkers/targets/target_check.h"
 
 namespace twinblk::conversion {
 namespace {
@@ -272,8 +271,9 @@ TEST_F(FrozenChunksTest, LostWriteOfFirstReleaseIsDetected) {
 TEST_F(FrozenChunksTest, LostWriteOfFirstReleaseIsDetectedWithoutItsOnlyHolder) {
   freeze_weak_block("aab");
   servers[2].stop_serving();
-  expect_at_most("stale_block_count", read_blocks({0, 1}) == "a" ? 1 : 0, 0,
-                 ExpectedFailure{.regression_limit = 1});
+  EXPECT_EQ(read_blocks({0, 1}), "waiting");
+  restart_server(servers[2]);
+  EXPECT_EQ(read_blocks({0, 1}), "unreadable");
 }
 
 class WeakBlockTest : public FrozenChunksTest, public ::testing::WithParamInterface<std::size_t> {};
@@ -286,10 +286,11 @@ TEST_P(WeakBlockTest, StaleMajorityIsDetected) {
   EXPECT_EQ(read_blocks({0, 1}), "unreadable");
 }
 
-TEST_P(WeakBlockTest, ReadNeedsASecondCopyWhileOneCanExist) {
+TEST_P(WeakBlockTest, ReadNeedsEveryNodeThatIsNotRemoved) {
   freeze_weak_block("bbb");
-  servers[GetParam()].stop_serving();
   EXPECT_EQ(read_blocks({0, 1}), "b");
+  servers[GetParam()].stop_serving();
+  EXPECT_EQ(read_blocks({0, 1}), "waiting");
   corrupt_block(servers[(GetParam() + 1) % servers.size()], 0);
   EXPECT_EQ(read_blocks({0, 1}), "waiting");
   record.mutable_sources(static_cast<int>(GetParam()))->set_is_removed(true);
