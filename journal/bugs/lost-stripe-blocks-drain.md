@@ -16,6 +16,9 @@ a group with lost units as waiting for its silent members; before, it did so onl
 
 **Cost.** One protocol field, and two reads for each page of a damaged unit that moves.
 
-**Limits.** The drive stays if one of its pages differs from the replacement's, or if its wholly unreadable unit is the last sign of the loss. A lost stripe still blocks a drain that narrows the code.
-An independent tester (a model; part: the core) showed the first limit with `corrupt_page_blocks_drain_without_reason`, and `status` now names it. A vote of the other members would be unsafe,
-since a repair by rows may have copied a wrong page from one to another. `CorruptPageOfALostStripeDelaysNoDrain` is an expected failure.
+**A corrupt page.** An independent tester (a model; part: the core) showed with `corrupt_page_blocks_drain_without_reason` that the drive stayed if the other members outvoted one of its pages.
+Releasing it by that vote would be unsafe, since a repair by rows may have copied a wrong page from one to another. The replacement now copies the outgoing unit's readable pages as they are, so no page
+is lost, and readers verify them as before. `CorruptPageOfALostStripeDelaysNoDrain` failed before.
+
+**Limits.** The drive stays if its replacement was rebuilt while it was down and a page differs (`CorruptPageOfADriveThatReturnsAfter*`, an expected failure), or if its wholly unreadable unit is the last sign of the loss.
+A lost stripe still blocks a drain that narrows the code.

@@ -88,9 +88,18 @@ Future<Result<BlockData>> decode_unit_by_rows(ServerContext& context, RebuildReq
   const Buffer lost_page = make_lost_page(unit.stripe_id);
   BufferList unit_pages;
   std::uint32_t lost_count = 0;
+  // B11: only a reader can tell which of two differing pages is right, and the other members keep
+  // theirs. So the readable pages of an outgoing unit are copied as they are.
+  std::vector<UnitLocation> outgoing_sources = request.sources;
+  std::erase_if(outgoing_sources, [&unit](const UnitLocation& source) {
+    return source.state != proto::GroupMember::OUTGOING || source.unit_index != unit.unit_index;
+  });
   for (std::uint32_t row = 0; row < unit.unit_page_count; ++row) {
-    const Result<std::vector<SourceUnit>> pages =
-        co_await fetch_row(context, unit.stripe_id, request.sources, row, lost_page);
+    Result<std::vector<SourceUnit>> pages =
+        co_await fetch_row(context, unit.stripe_id, outgoing_sources, row, lost_page);
+    if (pages.is_ok() && pages->empty()) {
+      pages = co_await fetch_row(context, unit.stripe_id, request.sources, row, lost_page);
+    }
     CO_RETURN_IF_ERROR(pages);
     Buffer page = decode_row(request.code, *pages, unit.unit_index);
     if (page.is_empty()) {

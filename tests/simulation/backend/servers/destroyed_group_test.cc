@@ -83,6 +83,28 @@ TEST_F(DestroyedGroupTest, CorruptPageOfALostStripeDelaysNoDrain) {
   cluster_->add_server(0);
   get_server(0).record.set_is_draining(true);
   get_simulator().run_for(60s);
+  EXPECT_EQ(count_groups(0), 0U);
+  EXPECT_THAT(read_on_new_host({1, 1}), ElementsAre(8));
+  write_blocks({0, 1}, 9);
+  expect_completion(holder_->get_volume().collect_before_release(), 20s);
+  expect_recovery({9, 8});
+}
+
+// The replacement has the others' page by then, and stores only one unit of the stripe.
+TEST_F(DestroyedGroupTest, CorruptPageOfADriveThatReturnsAfterItsReplacementDelaysNoDrain) {
+  start_cluster({.server_count = 3, .server = {.scrub_interval = 2s}});
+  expect_completion(holder_->commit_extents({make_extent({0, 1}, 7), make_extent({1, 1}, 8)}), 1s);
+  for (std::size_t index = 0; index < 3; ++index) {
+    get_device(index).make_block_unreadable(find_stamp(index, 7).front());
+  }
+  corrupt_stamp(0, 8);
+  get_simulator().run_for(10s);
+  cluster_->stop_server(get_server(0));
+  cluster_->add_server(0);
+  get_server(0).record.set_is_draining(true);
+  get_simulator().run_for(10s);
+  cluster_->start_server(get_server(0));
+  get_simulator().run_for(60s);
   EXPECT_THAT(cluster_->check_redundancy().problems, Contains(HasSubstr("cannot be drained")));
   expect_at_most("undrained_group_count", count_groups(0), 0,
                  ExpectedFailure{.regression_limit = 1});
