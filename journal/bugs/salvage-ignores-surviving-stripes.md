@@ -35,16 +35,5 @@ After a lost commit it lists the blocks that only the search finds. The tests ar
 
 It also read that a salvage could share the older cached state of a running `volume check`. Each now loads its own. That has no test.
 
-## What remains
-
-- With today's format, the blocks of a lost stripe cannot be listed exactly. Take two runs that differ only in the address of one write, which is
-  destaged into a stripe of its own and trimmed from logs that are then reused. Once that stripe's drives are destroyed,
-  all other drives have the same bytes, since the root and the next record hold only its pointer. The pointer's checksum
-  differs, but 32 bits cannot determine the addresses of up to 1,024 blocks. This holds only for stored data, as a second reader
-  (a model) showed. Two fixes are left to try: the next record or the root repeats each commit's ranges, or the salvage lists
-  every block that a lost commit may have changed.
-- Without a checkpoint, the search stops after 32 GiB of the newest stripes, since their entries stay in the manager's memory.
-  It also cannot tell a relocated block from a write that overtook the relocation, or know an earlier revert or discard.
-- Without a root, the copy lacks unconverted blocks, and those with the key of a former ancestor. It lists them.
-- The source stays refused, so its snapshots cannot be cloned. `SnapshotBeforeTheLostRecordCanBeAttachedAndCloned` is an
-  expected failure.
+The limits that this left are in [salvage-omits-blocks-of-a-lost-commit.md](salvage-omits-blocks-of-a-lost-commit.md) and
+[lost-map-blocks-clones.md](lost-map-blocks-clones.md).

@@ -278,15 +278,13 @@ Status salvage_volume(const Invocation& invocation, const SalvageVolumeRequest& 
   RETURN_IF_ERROR(volume);
   return print_result(
       invocation, convert_to_json(*volume),
-      fmt::format(
-          "Copied what the backend holds of {} into {}. It lacks recent "
-          "writes, so check its file system before use.\n{}{}",
-          request.name(), completed.target_name(),
-          volume->has_outdated_blocks()
-              ? "It also lacks some earlier writes. Their blocks are unknown, and have older "
-                "contents.\n"
-              : "",
-          format_unreadable_ranges(*volume)));
+      fmt::format("Copied what the backend holds of {} into {}. It lacks recent "
+                  "writes, so check its file system before use.\n{}{}",
+                  request.name(), completed.target_name(),
+                  volume->has_outdated_blocks()
+                      ? "It may also lack earlier writes, in any of the following ranges.\n"
+                      : "",
+                  format_unreadable_ranges(*volume)));
 }
 
 Status delete_volume(const Invocation& invocation, const DeleteVolumeRequest& request) {

@@ -60,4 +60,12 @@ Future<Result<WrittenRanges>> add_lower_layer(WrittenRanges written, BlockRange 
   co_return std::move(written);
 }
 
+WrittenRanges add_unreadable_layer(WrittenRanges written, BlockRange range,
+                                   const LowerLayer& layer) {
+  const std::vector<BlockRange> inherited(1, range.intersect({0, layer.block_count}));
+  written.allocated =
+      unite_ranges(std::move(written.allocated), subtract_ranges(inherited, written.zeroed));
+  return written;
+}
+
 }  // namespace twinblk

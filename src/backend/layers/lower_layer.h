@@ -22,5 +22,8 @@ Future<Result<std::vector<Extent>>> add_lower_layer(std::vector<Extent> extents,
 // The same for the answer to find_written_ranges(range).
 Future<Result<WrittenRanges>> add_lower_layer(WrittenRanges written, BlockRange range,
                                               LowerLayer layer, ReadPayer payer);
+// The same for a layer that cannot be listed. All that it supplies counts as allocated.
+WrittenRanges add_unreadable_layer(WrittenRanges written, BlockRange range,
+                                   const LowerLayer& layer);
 
 }  // namespace twinblk

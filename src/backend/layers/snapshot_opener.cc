@@ -10,7 +10,6 @@
 #include "backend/root/root_client.h"
 #include "backend/volume/snapshot_reader.h"
 #include "base/backoff.h"
-#include "base/block_ranges.h"
 #include "base/paid_io.h"
 #include "base/probe.h"
 #include "metadata/coalesced_read.h"
@@ -50,10 +49,7 @@ Future<Result<WrittenRanges>> add_damaged_lower_layer(WrittenRanges upper, Block
       code != ErrorCode::kRefused && code != ErrorCode::kCorruption) {
     co_return std::move(written);
   }
-  const Ranges inherited(1, range.intersect({0, layer.block_count}));
-  std::ranges::copy(subtract_ranges(inherited, upper.zeroed), std::back_inserter(upper.allocated));
-  upper.allocated = merge_ranges(std::move(upper.allocated));
-  co_return std::move(upper);
+  co_return add_unreadable_layer(std::move(upper), range, layer);
 }
 
 // A LayeredVolume whose operations without a payer are charged to its own rate.

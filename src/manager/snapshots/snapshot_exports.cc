@@ -73,19 +73,10 @@ Future<Result<ExportRecord>> insert_export(Operation& operation, ExportRecord re
 // that is the cause, and the remaining map has the snapshots of `record`.
 Future<Status> permit_export_without_references(Operation& operation, const ExportRecord& record,
                                                 Status refusal) {
-  const std::uint64_t volume_id = record.snapshot().volume_id();
-  const auto volume = co_await operation.context.records.read_volume(volume_id);
-  CO_RETURN_IF_ERROR(volume);
-  const Result<bool> is_map_lost = co_await check_volume_map_is_lost(operation, volume_id);
-  if (!is_map_lost.is_ok() || !*is_map_lost) {
-    co_return refusal;
-  }
   // The base is older than the snapshot.
-  const std::unique_ptr<LayeredVolume> snapshot = open_snapshot(
-      operation.context, {VolumeId{volume_id}, volume->root_group_id(), record.snapshot().id()});
-  const BlockRange first_block{0, 1};
-  const auto allocated = co_await snapshot->find_allocated_ranges(first_block);
-  co_return allocated.is_ok() ? Status() : refusal;
+  const bool is_readable = co_await check_snapshot_survives_lost_map(
+      operation, record.snapshot().volume_id(), record.snapshot().id());
+  co_return is_readable ? Status() : refusal;
 }
 
 // B10: the references are committed before the host learns of the export.

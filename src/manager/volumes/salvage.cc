@@ -2,11 +2,8 @@
 
 #include <algorithm>
 
-#include "backend/layers/clone_volume.h"
 #include "backend/root/root_client.h"
-#include "backend/volume/map/damaged_map.h"
 #include "backend/volume/map_loader.h"
-#include "backend/volume/rootless_volume.h"
 #include "base/probe.h"
 #include "manager/images/clone_creation.h"
 #include "manager/images/parent_chain.h"
@@ -101,9 +98,8 @@ struct SourceState {
   std::optional<proto::Root> root;  // Absent if it is lost.
   // No lease holder can add the snapshot that a clone needs.
   bool needs_full_copy = false;
-  std::unique_ptr<BackendVolume> stripes;  // What remains for a full copy, if anything does.
-  std::vector<BlockRange> unverified_ranges{stripe::kAllBlocks};  // Of `stripes`.
-  WrappedKeys inherited_keys;  // Without a root: those of the parent that `stripes` includes.
+  SalvageLayers layers;        // What remains for a full copy.
+  WrappedKeys inherited_keys;  // Without a root: those of the parent that `layers` includes.
 };
 
 // B5: no lease holder acquires a root below its anchor.
@@ -206,7 +202,7 @@ Future<Result<NamedVolume>> create_target(Operation& operation,
   grown_source.set_size_bytes(
       std::max(source.size_bytes(), state.root ? state.root->size_bytes() : 0));
   Future<Result<std::uint64_t>> size_query =
-      state.needs_full_copy ? find_full_copy_size(grown_source, state.stripes.get(), log)
+      state.needs_full_copy ? find_full_copy_size(grown_source, *state.layers.volume, log)
                             : find_salvage_size(operation.context, grown_source, *state.root);
   const Result<std::uint64_t> size_bytes = co_await size_query;
   CO_RETURN_IF_ERROR(size_bytes);
@@ -306,67 +302,32 @@ Future<Status> complete_target(Operation& operation, const proto::VolumeRecord& 
   co_return co_await replace_unreadable_blocks(operation, target);
 }
 
-// Puts the parent below the stripes of a source without a root, unless the parent's root is lost
-// too.
-Future<Status> add_parent_layer(Operation& operation, const proto::ParentSnapshot& parent,
-                                SourceState& state) {
-  ManagerContext& context = operation.context;
+Future<Status> load_inherited_keys(ManagerContext& context, const proto::ParentSnapshot& parent,
+                                   SourceState& state) {
   const Result<proto::Root> root =
       co_await read_volume_root(context, parent.volume_id(), parent.root_group_id());
-  if (root.get_status().get_code() == ErrorCode::kRefused ||
-      (root.is_ok() && root->is_tombstone())) {
-    co_return Status();
+  if (root.is_ok()) {
+    state.inherited_keys = root->keys();
   }
-  CO_RETURN_IF_ERROR(root);
-  state.inherited_keys = root->keys();
-  std::unique_ptr<BackendVolume> layers = open_snapshot(context, decode_snapshot_address(parent));
-  state.stripes = state.stripes
-                      ? std::make_unique<CloneVolume>(std::move(state.stripes), std::move(layers),
-                                                      parent.block_count() * kBlockSize)
-                      : std::move(layers);
-  co_return Status();
-}
-
-Future<Status> open_remaining_stripes(Operation& operation, const proto::VolumeRecord& source,
-                                      SourceState& state) {
-  ManagerContext& context = operation.context;
-  const VolumeId volume_id{source.id()};
-  operation.pending_step =
-      fmt::format("the search for the stripes of volume {} is incomplete", source.name());
-  SnapshotAccess& access = context.volume_roots->get_snapshot_access();
-  auto store = access.stripe_client.open_store(volume_id, Epoch{0});
-  if (state.root) {
-    state.stripes = open_snapshot(context, {volume_id, source.root_group_id(), kRemainingStateId});
-    const auto root_register = open_root_register(context, source);
-    stripe::VolumeContext volume(context.loop, *store, *root_register,
-                                 {.volume_id = volume_id, .memory = access.memory}, *state.root);
-    Result<std::vector<BlockRange>> ranges = co_await stripe::find_unverified_ranges(volume);
-    CO_RETURN_IF_ERROR(ranges);
-    state.unverified_ranges = *std::move(ranges);
-    co_return Status();
-  }
-  store->set_rate({source.paid_iops(), source.weight()});
-  auto opening = stripe::open_rootless_volume(context.loop, std::move(store),
-                                              open_root_register(context, source),
-                                              {.volume_id = volume_id, .memory = access.memory});
-  Result<std::unique_ptr<BackendVolume>> stripes = co_await opening;
-  CO_RETURN_IF_ERROR(stripes);
-  state.stripes = *std::move(stripes);
-  // A legacy layer hides blocks of the parent.
-  if (!source.has_parent() || source.parent().is_incomplete() || source.has_legacy_layer()) {
-    co_return Status();
-  }
-  co_return co_await add_parent_layer(operation, source.parent(), state);
+  co_return root.get_status().get_code() == ErrorCode::kRefused ? Status() : root.get_status();
 }
 
 Future<Status> load_remaining_contents(Operation& operation, const proto::VolumeRecord& source,
                                        SourceState& state, SalvagedLog& log) {
-  Status status = co_await open_remaining_stripes(operation, source, state);
-  CO_RETURN_IF_ERROR(status);
+  operation.pending_step =
+      fmt::format("the search for the stripes of volume {} is incomplete", source.name());
+  Result<SalvageLayers> layers = co_await open_source_layers(operation.context, source, state.root);
+  CO_RETURN_IF_ERROR(layers);
+  state.layers = *std::move(layers);
+  Status status;
+  if (!state.root && source.has_parent()) {
+    status = co_await load_inherited_keys(operation.context, source.parent(), state);
+    CO_RETURN_IF_ERROR(status);
+  }
   const Sequence destaged{state.root ? state.root->destaged_sequence() : 0};
   status = co_await log.load_index(destaged);
   CO_RETURN_IF_ERROR(status);
-  if (!state.stripes && log.list_ranges(stripe::kAllBlocks).empty()) {
+  if (!state.layers.has_stripes && log.list_ranges(stripe::kAllBlocks).empty()) {
     co_return make_error(
         ErrorCode::kFailedPrecondition,
         "cannot read the root of volume {} in group {:x}, and no reachable stripe or log has "
@@ -388,10 +349,9 @@ Future<Status> complete_full_copy(Operation& operation, const proto::VolumeRecor
     co_return Status();
   }
   salvage.set_source_sequence(sequence);
-  salvage.set_has_outdated_blocks(state.stripes || log.has_gap());
+  salvage.set_has_outdated_blocks(state.layers.has_stripes || log.is_incomplete());
   RemainingContents contents{
-      .stripes = state.stripes.get(),
-      .unverified_ranges = state.unverified_ranges,
+      .layers = state.layers,
       .log = log,
       .keys = list_source_keys(source, state),
       .block_count = divide_rounding_up(target.get_record().size_bytes(), kBlockSize)};
@@ -431,13 +391,26 @@ Future<Status> salvage_into_target(Operation& operation,
 
 }  // namespace
 
-Future<Result<bool>> check_volume_map_is_lost(Operation& operation, std::uint64_t volume_id) {
+Future<bool> check_snapshot_survives_lost_map(Operation& operation, std::uint64_t volume_id,
+                                              std::uint64_t snapshot_id) {
   const Result<proto::VolumeRecord> record =
       co_await operation.context.records.read_volume(volume_id);
-  CO_RETURN_IF_ERROR(record);
+  if (!record.is_ok()) {
+    co_return false;
+  }
   const Result<proto::Root> root = co_await read_source_root(operation, *record);
-  CO_RETURN_IF_ERROR(root);
-  co_return co_await check_map_is_lost(operation, *record, *root);
+  if (!root.is_ok()) {
+    co_return false;
+  }
+  const Result<bool> is_map_lost = co_await check_map_is_lost(operation, *record, *root);
+  if (!is_map_lost.is_ok() || !*is_map_lost) {
+    co_return false;
+  }
+  const std::unique_ptr<LayeredVolume> snapshot =
+      open_snapshot(operation.context, {VolumeId{volume_id}, record->root_group_id(), snapshot_id});
+  const BlockRange first_block{0, 1};
+  const auto allocated = co_await snapshot->find_allocated_ranges(first_block);
+  co_return allocated.is_ok();
 }
 
 Future<Result<admin::v1::Volume>> try_salvage_volume(

@@ -6,8 +6,9 @@
 namespace twinblk {
 
 // True if the current root of `volume_id` names a checkpoint, commit record or summary that is
-// lost.
-Future<Result<bool>> check_volume_map_is_lost(Operation& operation, std::uint64_t volume_id);
+// lost, and the remaining map has the snapshot. False if that is unknown.
+Future<bool> check_snapshot_survives_lost_map(Operation& operation, std::uint64_t volume_id,
+                                              std::uint64_t snapshot_id);
 
 // Creates the target as a clone of a snapshot of the source's destaged sequence. Unreadable blocks
 // become zeroes, and the target's record lists them.

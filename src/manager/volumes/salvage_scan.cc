@@ -27,6 +27,11 @@ using Ranges = std::vector<BlockRange>;
 constexpr std::uint64_t kMinCopyBlockCount = 256 * kKiB / kBlockSize;
 constexpr Duration kSpacePollInterval = std::chrono::seconds(1);
 
+void add_ranges(Ranges& ranges, const Ranges& added) {
+  ranges.insert(ranges.end(), added.begin(), added.end());
+  ranges = merge_ranges(std::move(ranges));
+}
+
 class SalvageScan {
  public:
   // Without `remaining`, the source is the target's parent.
@@ -39,22 +44,19 @@ class SalvageScan {
         remaining_(std::move(remaining)),
         root_register_(stripe::create_root_register(
             context_.loop, context_.rpc_client, context_.volume_roots->get_groups(),
-            VolumeId{target_.id()}, stripe::GroupId{target_.root_group_id()})) {
-    if (!remaining_) {
-      parent_ = open_snapshot(context_, decode_snapshot_address(target_.parent()));
-    }
-    source_ = remaining_ ? remaining_->stripes : parent_.get();
-    if (source_ != nullptr) {
-      source_->set_rate({target_.paid_iops(), target_.weight()});
-    }
-  }
+            VolumeId{target_.id()}, stripe::GroupId{target_.root_group_id()})) {}
 
   Future<Status> scan_source() {
     Status status = co_await acquire_target();
     CO_RETURN_IF_ERROR(status);
     if (remaining_) {
+      source_ = remaining_->layers;
       status = co_await store_source_keys();
       CO_RETURN_IF_ERROR(status);
+    } else {
+      Result<SalvageLayers> layers = co_await open_parent_layers(context_, target_);
+      CO_RETURN_IF_ERROR(layers);
+      source_ = *std::move(layers);
     }
     const BlockRange source_range{
         0, remaining_ ? remaining_->block_count : target_.parent().block_count()};
@@ -66,7 +68,6 @@ class SalvageScan {
       status = co_await scan_region(source_range.intersect({first, kScanRegionBlockCount}));
       CO_RETURN_IF_ERROR(status);
     }
-    skip_to_block(source_range.count);
     name_.mutable_salvage()->set_is_complete(true);
     encode_root_anchor(writer_->get_commit_state().version, target_);
     // Otherwise the target would keep the source's lost stripes, or exceed the depth of a chain.
@@ -116,17 +117,14 @@ class SalvageScan {
     co_return state.get_status();
   }
 
-  Ranges list_unverified_parts(BlockRange range) const {
-    const Ranges whole(1, range);
-    return remaining_ && range.count > 0
-               ? subtract_ranges(whole, subtract_ranges(whole, remaining_->unverified_ranges))
-               : Ranges();
-  }
-
+  // Lists the unverified blocks of the current region before `block`, none of which is copied.
   void skip_to_block(std::uint64_t block) {
-    const std::uint64_t first = name_.salvage().verified_block_count();
-    append_unreadable_ranges(list_unverified_parts({first, block - std::min(first, block)}),
-                             *name_.mutable_salvage());
+    proto::Salvage& salvage = *name_.mutable_salvage();
+    const std::uint64_t first = salvage.verified_block_count();
+    if (first < block) {
+      append_unreadable_ranges(clip_ranges(unverified_ranges_, {first, block - first}), salvage);
+      salvage.set_verified_block_count(block);
+    }
   }
 
   // Also stores the name record, so that the next commit of any other attempt fails.
@@ -145,20 +143,22 @@ class SalvageScan {
   Future<Status> scan_region(BlockRange region) {
     operation_.pending_step = fmt::format("the salvage has reached offset {} of {} bytes",
                                           region.first * kBlockSize, target_.size_bytes());
-    Result<Ranges> allocated = Ranges();
-    if (source_ != nullptr) {
-      allocated = co_await source_->find_allocated_ranges(region);
-    }
+    Result<WrittenRanges> written = co_await source_.volume->find_written_ranges(region);
     // The reads then find the blocks of the lost map pages.
-    if (allocated.get_status().get_code() == ErrorCode::kCorruption) {
-      allocated = Ranges(1, region);
+    if (written.get_status().get_code() == ErrorCode::kCorruption) {
+      written = WrittenRanges{.allocated = Ranges(1, region),
+                              .lost = Ranges(source_.is_damaged ? 1 : 0, region)};
     }
-    CO_RETURN_IF_ERROR(allocated);
+    CO_RETURN_IF_ERROR(written);
+    // A clone needs a block of its own wherever its parent may fail a read.
+    const Ranges stored = remaining_ ? remaining_->log.list_ranges(region) : written->lost;
+    unverified_ranges_ = std::move(written->lost);
     if (remaining_) {
-      std::ranges::copy(remaining_->log.list_ranges(region), std::back_inserter(*allocated));
-      allocated = merge_ranges(*std::move(allocated));
+      unverified_ranges_ = subtract_ranges(unverified_ranges_, stored);
+      add_ranges(unverified_ranges_, remaining_->log.list_unverified_ranges(region));
     }
-    const Ranges batches = split_into_batches(*allocated);
+    add_ranges(written->allocated, stored);
+    const Ranges batches = split_into_batches(written->allocated);
     for (const BlockRange batch : batches) {
       for (BlockRange part{batch.first, 0}; part.get_end() < batch.get_end();) {
         const std::uint64_t block_count = co_await wait_for_space();
@@ -167,25 +167,39 @@ class SalvageScan {
         CO_RETURN_IF_ERROR(status);
       }
     }
+    skip_to_block(region.get_end());
     co_return Status();
   }
 
-  Future<Status> store_zeroes(const Ranges& ranges) {
-    if (ranges.empty()) {
+  // Commits the parts of `extents` that are unverified, and zeroes for the rest of `unreadable`.
+  Future<Status> replace_blocks(BlockRange batch, std::vector<Extent> extents, Ranges& unreadable) {
+    const Ranges unverified = clip_ranges(unverified_ranges_, batch);
+    add_ranges(unreadable, unverified);
+    if (unreadable.empty()) {
       co_return Status();
     }
-    std::vector<Extent> zeroes;
-    for (const BlockRange& range : ranges) {
-      zeroes.push_back({range});
+    std::vector<Extent> replacements;
+    for (const Extent& extent : extents) {
+      for (const BlockRange part :
+           extent.is_zero() ? Ranges() : clip_ranges(unverified, extent.range)) {
+        replacements.push_back(slice_extent(extent, part));
+        unreported_bytes_ += part.get_size_bytes();
+        name_.mutable_salvage()->set_has_outdated_blocks(true);
+      }
     }
-    const auto state = co_await writer_->commit_base_extents(std::move(zeroes));
+    for (const BlockRange range :
+         subtract_ranges(unreadable, merge_ranges(list_ranges(replacements)))) {
+      replacements.push_back({range});
+    }
+    sort_extents(replacements);
+    const auto state = co_await writer_->commit_base_extents(std::move(replacements));
     co_return state.get_status();
   }
 
   // B8: the remaining space belongs to the writes that hosts have acknowledged. Returns the
   // block count of the next commit.
   Future<std::uint64_t> wait_for_space() {
-    if (!remaining_) {
+    if (!source_.is_damaged) {
       co_return kScanBatchBlockCount;
     }
     const stripe::GroupDirectory& groups = context_.volume_roots->get_groups();
@@ -247,7 +261,6 @@ class SalvageScan {
       return extent.is_lost || (key_id != 0 && std::ranges::count(remaining_->keys, key_id,
                                                                   &proto::WrappedKey::id) == 0);
     };
-    std::ranges::copy(list_unverified_parts(batch), std::back_inserter(unreadable));
     for (const Extent& extent : extents) {
       if (is_unreadable(extent)) {
         unreadable.push_back(extent.range);
@@ -262,7 +275,7 @@ class SalvageScan {
         extent = {extent.range};
       }
     }
-    unreadable = merge_ranges(std::move(unreadable));
+    add_ranges(unreadable, clip_ranges(unverified_ranges_, batch));
     sort_extents(extents);
     for (const std::vector<Extent>* list : {&extents, &*log_extents}) {
       for (const Extent& extent : *list) {
@@ -280,13 +293,10 @@ class SalvageScan {
 
   Future<Status> scan_batch(BlockRange batch) {
     std::vector<Extent> extents;
-    Result<Ranges> unreadable = Ranges(1, batch);
-    if (source_ != nullptr) {
-      unreadable = co_await find_unreadable_ranges(*source_, batch, extents);
-      CO_RETURN_IF_ERROR(unreadable);
-    }
-    Future<Status> commit =
-        remaining_ ? copy_batch(batch, std::move(extents), *unreadable) : store_zeroes(*unreadable);
+    Result<Ranges> unreadable = co_await find_unreadable_ranges(*source_.volume, batch, extents);
+    CO_RETURN_IF_ERROR(unreadable);
+    Future<Status> commit = remaining_ ? copy_batch(batch, std::move(extents), *unreadable)
+                                       : replace_blocks(batch, std::move(extents), *unreadable);
     const Status status = co_await commit;
     CO_RETURN_IF_ERROR(status);
     skip_to_block(batch.first);
@@ -308,8 +318,8 @@ class SalvageScan {
   proto::NameRecord& name_;
   proto::VolumeRecord& target_;
   std::optional<RemainingContents> remaining_;
-  std::unique_ptr<LayeredVolume> parent_;
-  BackendVolume* source_ = nullptr;  // May be null.
+  SalvageLayers source_;
+  Ranges unverified_ranges_;  // Of the current region.
   std::unique_ptr<stripe::RootRegister> root_register_;
   std::unique_ptr<stripe::PacedStripeStore> store_;
   std::unique_ptr<stripe::StripeVolume> writer_;

@@ -58,7 +58,7 @@ Future<Result<std::uint64_t>> find_salvage_size(ManagerContext& context, proto::
 }
 
 Future<Result<std::uint64_t>> find_full_copy_size(proto::VolumeRecord source,
-                                                  BackendVolume* stripes, const SalvagedLog& log) {
+                                                  BackendVolume& stripes, const SalvagedLog& log) {
   std::uint64_t size_bytes = source.size_bytes();
   if (!is_unverified(source)) {
     co_return size_bytes;
@@ -68,16 +68,16 @@ Future<Result<std::uint64_t>> find_full_copy_size(proto::VolumeRecord source,
   if (const std::vector<BlockRange> logged = log.list_ranges(remainder); !logged.empty()) {
     size_bytes = logged.back().get_end() * kBlockSize;
   }
-  if (stripes == nullptr || remainder.count == 0) {
+  if (remainder.count == 0) {
     co_return size_bytes;
   }
-  const auto allocated = co_await stripes->find_allocated_ranges(remainder);
+  const auto allocated = co_await stripes.find_allocated_ranges(remainder);
   if (allocated.get_status().get_code() == ErrorCode::kCorruption) {
     co_return size_bytes;
   }
   CO_RETURN_IF_ERROR(allocated);
   for (const BlockRange& range : *allocated) {
-    // A lost checkpoint counts as allocated up to the last possible block.
+    // A lost last leaf counts as allocated up to the last possible block.
     if (range.get_end() < remainder.get_end()) {
       size_bytes = std::max(size_bytes, range.get_end() * kBlockSize);
     }

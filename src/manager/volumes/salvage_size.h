@@ -17,6 +17,6 @@ Future<Result<std::uint64_t>> find_salvage_size(ManagerContext& context, proto::
 // The same for a source whose map or root is lost. `stripes` may be null. The result also includes
 // the blocks of `log`.
 Future<Result<std::uint64_t>> find_full_copy_size(proto::VolumeRecord source,
-                                                  BackendVolume* stripes, const SalvagedLog& log);
+                                                  BackendVolume& stripes, const SalvagedLog& log);
 
 }  // namespace twinblk

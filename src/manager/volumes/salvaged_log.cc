@@ -48,6 +48,14 @@ std::vector<Endpoint> SalvagedLog::list_endpoints(const proto::Fragment& fragmen
   return endpoints;
 }
 
+void SalvagedLog::advance_sequence(Sequence first, Sequence last) {
+  if (first > last_sequence_ + 1) {
+    last_missing_sequence_ = Sequence{to_integer(first) - 1};
+    is_incomplete_ = true;
+  }
+  last_sequence_ = std::max(last_sequence_, last);
+}
+
 Future<Result<Sequence>> SalvagedLog::index_records(const proto::Fragment& fragment, Endpoint copy,
                                                     Sequence first) {
   const Sequence last =
@@ -70,10 +78,9 @@ Future<Result<Sequence>> SalvagedLog::index_records(const proto::Fragment& fragm
     }
     const auto headers = decode_record_list(*response, request.record_count());
     CO_RETURN_IF_ERROR(headers);
-    has_gap_ |= first != last_sequence_ + 1;
     for (const RecordHeader& header : *headers) {
       assign_range(entries_, header.range, Entry{.is_zero = header.is_zero, .sequence = first});
-      last_sequence_ = first;
+      advance_sequence(first, first);
       ++first;
     }
   }
@@ -83,6 +90,9 @@ Future<Result<Sequence>> SalvagedLog::index_records(const proto::Fragment& fragm
 Future<Status> SalvagedLog::load_index(Sequence destaged_sequence) {
   const Sequence trim_sequence = co_await inspect_copies();
   last_sequence_ = std::max(destaged_sequence, trim_sequence);
+  if (trim_sequence > destaged_sequence) {
+    last_missing_sequence_ = trim_sequence;
+  }
   for (const proto::Fragment& fragment : volume_.fragments()) {
     Sequence next = std::max(last_sequence_ + 1, Sequence{fragment.first_sequence()});
     const std::vector<Endpoint> copies = list_endpoints(fragment);
@@ -102,7 +112,9 @@ Future<Status> SalvagedLog::load_index(Sequence destaged_sequence) {
                        Entry{.is_zero = true, .sequence = Sequence{record.sequence()}});
         }
       }
-      last_sequence_ = std::max(last_sequence_, Sequence{fragment.last_sequence()});
+      advance_sequence(Sequence{fragment.first_sequence()}, Sequence{fragment.last_sequence()});
+    } else {
+      is_incomplete_ |= fragment.is_sealed() || copies.empty();
     }
   }
   co_return Status();
@@ -126,6 +138,19 @@ std::vector<BlockRange> SalvagedLog::list_ranges(BlockRange range) const {
     ranges.push_back(part);
   }
   return merge_ranges(std::move(ranges));
+}
+
+std::vector<BlockRange> SalvagedLog::list_unverified_ranges(BlockRange range) const {
+  if (last_missing_sequence_ == Sequence{}) {
+    return {};
+  }
+  std::vector<BlockRange> verified;
+  for (const auto& [part, entry] : list_entries(range)) {
+    if (entry.sequence > last_missing_sequence_) {
+      verified.push_back(part);
+    }
+  }
+  return subtract_ranges({range}, verified);
 }
 
 Future<Result<std::vector<Extent>>> SalvagedLog::read_record(BlockRange range, Sequence sequence) {

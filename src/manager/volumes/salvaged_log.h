@@ -21,8 +21,11 @@ class SalvagedLog {
 
   // At least the argument of load_index().
   Sequence get_last_sequence() const { return last_sequence_; }
-  // True if no copy has listed a record that precedes a listed one.
-  bool has_gap() const { return has_gap_; }
+  // True if the copies that answered may lack a record that is not trimmed.
+  bool is_incomplete() const { return is_incomplete_; }
+  // Returns the sorted parts of `range` that a record may have changed which is neither destaged
+  // nor listed, and precedes get_last_sequence().
+  std::vector<BlockRange> list_unverified_ranges(BlockRange range) const;
   // Returns the sorted parts of `range` that a record covers.
   std::vector<BlockRange> list_ranges(BlockRange range) const;
   // Returns their sorted extents. A block that is damaged on every copy is `is_lost`.
@@ -39,6 +42,8 @@ class SalvagedLog {
   // Omits the hosts that did not answer during load_index().
   std::vector<Endpoint> list_endpoints(const proto::Fragment& fragment) const;
   Future<Sequence> inspect_copies();
+  // Accounts for the consecutive records from `first` through `last`.
+  void advance_sequence(Sequence first, Sequence last);
   // Returns the first sequence that the copy lacks.
   Future<Result<Sequence>> index_records(const proto::Fragment& fragment, Endpoint copy,
                                          Sequence first);
@@ -49,7 +54,8 @@ class SalvagedLog {
   std::vector<Endpoint> endpoints_;
   IntervalMap<Entry> entries_;
   Sequence last_sequence_{};
-  bool has_gap_ = false;
+  Sequence last_missing_sequence_{};  // Through last_sequence_. Zero if there is none.
+  bool is_incomplete_ = false;
 };
 
 }  // namespace twinblk

@@ -1,21 +1,30 @@
 #pragma once
 
-#include "backend/volume/volume_context.h"
+#include <span>
+
+#include "backend/volume/map/map_loading_steps.h"
 
 namespace twinblk::stripe {
+
+// The parts of a map that are readable.
+struct MapParts {
+  Checkpoint checkpoint;
+  bool is_checkpoint_lost = false;
+  RecordChain chain;
+};
+
+// Returns those that the pointers of `context.root` lead to.
+Future<Result<MapParts>> read_named_parts(VolumeContext& context);
+// Applies the changes of `parts.chain` that depend on no lost one to the checkpoint's catalog.
+proto::SnapshotCatalog derive_catalog(const MapParts& parts);
+void add_stripe_pointers(VolumeContext& context, const MapParts& parts);
 
 // Loads, for a reader of a snapshot, what remains of a map that lacks an index page, a commit
 // record or a summary. The catalog then has only the snapshots whose reads are exact or fail.
 Future<Status> load_damaged_map(VolumeContext& context);
 
-// The same for a salvage, whose catalog has only kRemainingStateId. It also uses the stripes that
-// no pointer leads to. A block whose last write is in a lost stripe may have any earlier contents.
+// The same, but the catalog has only kRemainingStateId. A block whose last write is in a lost
+// commit may have any earlier contents.
 Future<Status> load_remaining_state(VolumeContext& context);
-// Returns the blocks that load_remaining_state() may take from such stripes, and all blocks if the
-// checkpoint is lost. Nothing proves that they are current. It does not load the map.
-Future<Result<std::vector<BlockRange>>> find_unverified_ranges(VolumeContext& context);
-// As load_remaining_state(), for a volume without a root. Returns false if none of its stripes is
-// usable.
-Future<Result<bool>> load_state_without_root(VolumeContext& context);
 
 }  // namespace twinblk::stripe

@@ -62,8 +62,9 @@ Future<RecordChain> read_record_chain(VolumeContext& context, std::uint64_t chec
   co_return std::move(chain);
 }
 
-Future<ReplayedEntries> replay_records(VolumeContext& context,
-                                       std::span<const LoadedCommitRecord> records, Overlay base) {
+Future<Status> visit_record_entries(VolumeContext& context,
+                                    std::span<const LoadedCommitRecord> records,
+                                    EntryVisitor visit_entries) {
   std::vector<StripeDescriptor> stripes;
   for (const LoadedCommitRecord& loaded : records) {
     for (const AddedStripe& stripe : loaded.record.added_stripes) {
@@ -72,36 +73,50 @@ Future<ReplayedEntries> replay_records(VolumeContext& context,
   }
   std::deque<Future<Result<std::vector<MapEntry>>>> reads;
   auto next_stripe = stripes.begin();
-  ReplayedEntries result{.overlay = std::move(base)};
   for (const LoadedCommitRecord& loaded : records) {
     for (const AddedStripe& stripe : loaded.record.added_stripes) {
       while (reads.size() < kMaxSummaryReadCount && next_stripe != stripes.end()) {
         reads.push_back(read_summary(context.store, *next_stripe++, Traffic::kGuestRead));
       }
-      const Result<std::vector<MapEntry>> summary = co_await reads.front();
+      Result<std::vector<MapEntry>> summary = co_await reads.front();
       reads.pop_front();
-      if (!summary.is_ok()) {
-        result.status = summary.get_status();
-        if (!is_loss(result.status)) {
-          co_return std::move(result);
-        }
-        // A relocation changes no contents, and the former location fails its reads once deleted.
-        if (loaded.record.removed_stripes.empty()) {
-          result.first_incomplete_generation =
-              std::min(result.first_incomplete_generation, loaded.record.generation);
-        }
+      if (is_loss(summary.get_status())) {
+        visit_entries(loaded, summary);
         continue;
       }
-      for (const MapEntry& entry : *summary) {
-        if (stripe.applied_pages.has_page(get_page(entry.location))) {
-          result.overlay.assign_entry(entry);
-        }
-      }
+      CO_RETURN_IF_ERROR(summary);
+      std::erase_if(*summary, [&stripe](const MapEntry& entry) {
+        return !stripe.applied_pages.has_page(get_page(entry.location));
+      });
+      visit_entries(loaded, summary);
       co_await context.loop.yield();
     }
-    for (const MapEntry& entry : loaded.record.zero_entries) {
-      result.overlay.assign_entry(entry);
+    visit_entries(loaded, loaded.record.zero_entries);
+  }
+  co_return Status();
+}
+
+Future<ReplayedEntries> replay_records(VolumeContext& context,
+                                       std::span<const LoadedCommitRecord> records, Overlay base) {
+  ReplayedEntries result{.overlay = std::move(base)};
+  const auto apply_entries = [&result](const LoadedCommitRecord& loaded,
+                                       const Result<std::vector<MapEntry>>& entries) {
+    if (entries.is_ok()) {
+      for (const MapEntry& entry : *entries) {
+        result.overlay.assign_entry(entry);
+      }
+      return;
     }
+    result.status = entries.get_status();
+    if (!is_relocation(loaded.record)) {
+      result.first_incomplete_generation =
+          std::min(result.first_incomplete_generation, loaded.record.generation);
+    }
+  };
+  Future<Status> visit = visit_record_entries(context, records, apply_entries);
+  const Status status = co_await visit;
+  if (!status.is_ok()) {
+    result.status = status;
   }
   co_return std::move(result);
 }

@@ -25,6 +25,18 @@ struct RecordChain {
 // Reads the records after `checkpoint_number`, from the root's last one down to the first error.
 Future<RecordChain> read_record_chain(VolumeContext& context, std::uint64_t checkpoint_number);
 
+// Receives the entries of one of a record's stripes that took effect, or the error of a lost
+// summary, and at last the record's zero entries.
+using EntryVisitor =
+    std::function<void(const LoadedCommitRecord&, const Result<std::vector<MapEntry>>&)>;
+// Visits `records` in order. It stops at an error that is no loss.
+Future<Status> visit_record_entries(VolumeContext& context,
+                                    std::span<const LoadedCommitRecord> records,
+                                    EntryVisitor visit_entries);
+
+// A relocation changes no contents, and the former location fails its reads once it is deleted.
+inline bool is_relocation(const CommitRecord& record) { return !record.removed_stripes.empty(); }
+
 struct ReplayedEntries {
   Overlay overlay;
   Status status;  // The first error. The overlay lacks the entries of each unreadable summary.

@@ -16,8 +16,6 @@ namespace twinblk::stripe {
 namespace {
 
 constexpr std::size_t kMaxConcurrentReadCount = 16;
-// The entries of these blocks take about 280 MiB of memory.
-constexpr std::uint64_t kMaxFoundBlockCount = 32 * kGiB / kBlockSize;
 
 struct FoundStripe {
   std::optional<StripeDescriptor> data;
@@ -95,10 +93,9 @@ class RecordCollector {
     std::ranges::for_each(known_records_, std::bind_front(&RecordCollector::use_ordinals, this));
   }
 
-  // Call it in descending order of `id`. Returns false if it takes no further stripe.
-  bool add_stripe(const StripeId& id, FoundStripe found) {
+  // Call it in descending order of `id`.
+  void add_stripe(const StripeId& id, FoundStripe found) {
     if (found.data) {
-      block_count_ += found.data->data_page_count;
       data_stripes_.push_back(*found.data);
     }
     const std::uint64_t end_number =
@@ -111,7 +108,6 @@ class RecordCollector {
       const std::uint64_t number = found.record->record.number;
       records_.emplace(number, std::pair(id, *std::move(found.record)));
     }
-    return block_count_ < kMaxFoundBlockCount;
   }
 
   // `ends_in_gap` is true if the record that follows all those of add_stripe() is missing.
@@ -162,7 +158,6 @@ class RecordCollector {
   std::map<std::uint64_t, std::pair<StripeId, LoadedCommitRecord>> records_;  // By number.
   std::vector<StripeDescriptor> data_stripes_;                                // Newest first.
   absl::flat_hash_set<Ordinal> used_ordinals_;
-  std::uint64_t block_count_ = 0;
   Epoch last_epoch_{};  // Of the last record in output_.
   std::vector<LoadedCommitRecord> output_;
 };
@@ -190,7 +185,10 @@ Future<Result<std::vector<LoadedCommitRecord>>> search_records(
     return !checkpoint.watermark.covers_stripe(stripe.id) && (!last_id || stripe.id <= *last_id);
   };
   Future<Status> visit =
-      visit_stripes(store, is_selected, std::bind_front(&RecordCollector::add_stripe, &collector));
+      visit_stripes(store, is_selected, [&collector](const StripeId& id, FoundStripe found) {
+        collector.add_stripe(id, std::move(found));
+        return true;
+      });
   const Status status = co_await visit;
   CO_RETURN_IF_ERROR(status);
   co_return collector.take_records(/*ends_in_gap=*/last_id.has_value());

@@ -2,9 +2,9 @@
 
 #include <gmock/gmock.h>
 
-#include "backend/api/layered_volume.h"
-#include "backend/volume/rootless_volume.h"
+#include "backend/volume/remaining_volume.h"
 #include "backend/volume/tests/snapshot_fixture.h"
+#include "base/block_ranges.h"
 
 namespace twinblk::stripe {
 namespace {
@@ -59,6 +59,23 @@ class DamagedMapTest : public SnapshotTest {
     take_snapshot(1);
     release_volume();
     write_blocks({50, 10}, 11);
+  }
+
+  std::unique_ptr<BackendVolume> open_remains(RemainingVolumeOptions remaining) {
+    remaining.volume_id = kVolumeId;
+    remaining.memory = options.memory;
+    Result<RemainingVolume> opened = run_operation(open_remaining_volume(
+        loop, std::make_unique<FakeStripeStore>(loop, storage),
+        std::make_unique<FakeRootRegister>(loop, storage), std::move(remaining)));
+    return std::move(opened->volume);
+  }
+  std::unique_ptr<BackendVolume> open_remains() { return open_remains({.root = storage.root}); }
+
+  Values read_remains(BackendVolume& volume, BlockRange range) {
+    return decode_values(*run_operation(volume.read(range)), range);
+  }
+  std::vector<BlockRange> list_unverified_ranges(BackendVolume& volume) {
+    return run_operation(volume.find_written_ranges({0, 1000}))->lost;
   }
 
   ErrorCode get_read_error(std::uint64_t block) {
@@ -200,7 +217,9 @@ TEST_F(DamagedMapTest, RemainingStateHasTheCheckpointAndTheRecordsAfterALostOne)
   write_blocks({51, 1}, 12);
   holder.reset();
   storage.erase_stripe(record_id);
-  EXPECT_THAT(read_snapshot(kRemainingStateId, {49, 3}), ElementsAre(10, 10, 12));
+  EXPECT_THAT(read_remains(*open_remains(), {49, 3}), ElementsAre(10, 10, 12));
+  EXPECT_THAT(list_unverified_ranges(*open_remains()),
+              ElementsAre(BlockRange{0, 51}, BlockRange{52, 948}));
   open_volume();
   finish_background_work();
   EXPECT_FALSE(get_volume().get_map_status().is_ok());
@@ -215,10 +234,10 @@ TEST_F(DamagedMapTest, RemainingStateHasTheRecordsBeforeALostOneAndItsOtherStrip
   write_blocks({201, 1}, 13);
   holder.reset();
   storage.erase_stripe(record_id);
-  const std::unique_ptr<SnapshotReader> reader = *open_reader(kRemainingStateId);
+  const std::unique_ptr<BackendVolume> reader = open_remains();
   EXPECT_TRUE(run_operation(reader->read({0, 2}))->front().is_zero());
-  EXPECT_THAT(read_through(*reader, {49, 2}), ElementsAre(10, 11));
-  EXPECT_THAT(read_through(*reader, {200, 3}), ElementsAre(12, 13, 12));
+  EXPECT_THAT(read_remains(*reader, {49, 2}), ElementsAre(10, 11));
+  EXPECT_THAT(read_remains(*reader, {200, 3}), ElementsAre(12, 13, 12));
 }
 
 TEST_F(DamagedMapTest, RemainingStateOfALostCheckpointHasTheBlocksOfTheSurvivingStripes) {
@@ -226,11 +245,82 @@ TEST_F(DamagedMapTest, RemainingStateOfALostCheckpointHasTheBlocksOfTheSurviving
   write_checkpoint_and_record();
   holder.reset();
   storage.erase_stripe(decode_stripe_id(storage.root->checkpoint().id()));
-  const std::unique_ptr<SnapshotReader> reader = *open_reader(kRemainingStateId);
-  EXPECT_THAT(read_through(*reader, {0, 50}), Each(10));
-  EXPECT_THAT(read_through(*reader, {50, 10}), Each(11));
-  EXPECT_THAT(read_through(*reader, {100, 100}), Each(9));
-  EXPECT_EQ(run_operation(reader->read({300, 1})).get_status().get_code(), ErrorCode::kCorruption);
+  const std::unique_ptr<BackendVolume> reader = open_remains();
+  EXPECT_THAT(read_remains(*reader, {0, 50}), Each(10));
+  EXPECT_THAT(read_remains(*reader, {50, 10}), Each(11));
+  EXPECT_THAT(read_remains(*reader, {100, 100}), Each(9));
+  EXPECT_THAT(list_unverified_ranges(*reader), ElementsAre(BlockRange{0, 50}, BlockRange{60, 940}));
+}
+
+TEST_F(DamagedMapTest, RemainingStateOfALostCheckpointHasMoreBlocksThanFitIntoMemory) {
+  for (std::uint64_t value = 1; value <= 10; ++value) {
+    write_blocks({(value * 3 % 10) * 100, 100}, value);
+  }
+  take_snapshot(1);
+  write_blocks({250, 500}, 11);
+  release_volume();
+  const Values expected = read_values({0, 1000});
+  holder.reset();
+  storage.erase_stripe(decode_stripe_id(storage.root->checkpoint().id()));
+  const auto volume = open_remains({.root = storage.root, .max_entry_bytes = 4 * kKiB});
+  EXPECT_EQ(read_remains(*volume, {0, 1000}), expected);
+  EXPECT_THAT(*run_operation(volume->find_allocated_ranges({0, 2000})),
+              ElementsAre(BlockRange{0, 1000}));
+}
+
+TEST_F(DamagedMapTest, SnapshotOfALostCheckpointShowsNoLaterWrite) {
+  for (std::uint64_t value = 1; value <= 3; ++value) {
+    write_blocks({0, 126}, value);
+    take_snapshot(value);
+  }
+  release_volume();
+  holder.reset();
+  storage.erase_stripe(decode_stripe_id(storage.root->checkpoint().id()));
+  RemainingVolumeOptions remaining{.root = storage.root, .snapshot_id = 2};
+  EXPECT_THAT(read_remains(*open_remains(remaining), {0, 126}), Each(testing::Le(2)));
+  remaining.generations = {{0, 3}};
+  EXPECT_THAT(read_remains(*open_remains(remaining), {0, 126}), Each(2));
+}
+
+TEST_F(DamagedMapTest, EveryWrongBlockIsUnverifiedWhicheverStripeIsLost) {
+  constexpr BlockRange kRange{0, 400};
+  write_blocks(kRange, 1);
+  auto& random = simulator.get_random();
+  std::uint64_t wrong_count = 0;
+  for (std::uint64_t value = 2; value < 50; ++value) {
+    const BlockRange range{random.generate_between(0, 299), random.generate_between(1, 100)};
+    if (value % 4 == 0) {
+      stage_extents({Extent{.range = range}});
+      commit_extents();
+    } else {
+      write_blocks(range, value);
+    }
+    if (value % 10 == 3) {
+      take_snapshot(value);
+    } else if (value % 10 == 6) {
+      revert_volume(value - 3);
+    } else if (value % 17 == 0) {
+      release_volume();
+    }
+    const Values expected = read_values(kRange);
+    holder.reset();
+    for (auto& [id, stripe] : storage.stripes) {
+      stripe.unreadable_pages.insert(static_cast<std::uint32_t>(stripe.pages.size() - 1));
+      const std::unique_ptr<BackendVolume> volume = open_remains();
+      const std::vector<BlockRange> unverified = list_unverified_ranges(*volume);
+      const Result<std::vector<Extent>> extents = run_operation(volume->read(kRange));
+      const Values values = extents.is_ok() ? decode_values(*extents, kRange) : expected;
+      for (std::uint64_t block = 0; block < kRange.count; ++block) {
+        if (values[block] != expected[block]) {
+          ++wrong_count;
+          ASSERT_FALSE(clip_ranges(unverified, {block, 1}).empty()) << value << " " << block;
+        }
+      }
+      stripe.unreadable_pages.clear();
+    }
+    open_volume();
+  }
+  EXPECT_GT(wrong_count, 0U);
 }
 
 TEST_F(DamagedMapTest, RemainingStateOmitsTheBlocksOfARevertToALostSnapshot) {
@@ -239,7 +329,7 @@ TEST_F(DamagedMapTest, RemainingStateOmitsTheBlocksOfARevertToALostSnapshot) {
   write_blocks({51, 1}, 12);
   holder.reset();
   storage.erase_stripe(decode_stripe_id(storage.root->checkpoint().id()));
-  EXPECT_THAT(read_snapshot(kRemainingStateId, {50, 2}), ElementsAre(10, 12));
+  EXPECT_THAT(read_remains(*open_remains(), {50, 2}), ElementsAre(10, 12));
 }
 
 // Collection, reverts and crashes leave stripes whose blocks are not current.
@@ -260,11 +350,7 @@ TEST_F(DamagedMapTest, StripesAloneYieldTheContentsAtAnyTime) {
     stage_blocks({0, 200}, 1000);
     simulator.run_for(std::chrono::milliseconds(value % 10));
     holder.reset();
-    const auto volume =
-        run_operation(open_rootless_volume(loop, std::make_unique<FakeStripeStore>(loop, storage),
-                                           std::make_unique<FakeRootRegister>(loop, storage),
-                                           {.volume_id = kVolumeId, .memory = options.memory}));
-    ASSERT_EQ(decode_values(*run_operation((*volume)->read(kRange)), kRange), expected) << value;
+    ASSERT_EQ(read_remains(*open_remains({}), kRange), expected) << value;
     open_volume();
   }
 }

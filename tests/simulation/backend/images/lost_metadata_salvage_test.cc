@@ -8,7 +8,18 @@
 namespace twinblk {
 namespace {
 
+using testing::ElementsAre;
 using testing::HasSubstr;
+
+constexpr std::uint64_t kBlockCount = 16 * kMiB / kBlockSize;
+
+std::vector<BlockRange> list_unreadable_ranges(const admin::v1::Volume& volume) {
+  std::vector<BlockRange> ranges;
+  for (const admin::v1::UnreadableRange& range : volume.unreadable_ranges()) {
+    ranges.push_back({range.offset_bytes() / kBlockSize, range.size_bytes() / kBlockSize});
+  }
+  return ranges;
+}
 
 class LostMetadataSalvageTest : public JournalLossFixture {
  protected:
@@ -49,7 +60,18 @@ class LostMetadataSalvageTest : public JournalLossFixture {
         if (compute_block_checksum(
                 device.get_contents(page * kBlockSize, kBlockSize).get_bytes()) == checksum) {
           device.corrupt_bytes(page * kBlockSize, 512);
+          corrupt_page_offsets.emplace_back(&device, page * kBlockSize);
         }
+      }
+    }
+  }
+
+  // A corruption applies one random mask to all its bytes, so some later one restores the page.
+  void repair_pages(std::uint64_t checksum) {
+    for (const auto& [device, offset] : corrupt_page_offsets) {
+      while (compute_block_checksum(device->get_contents(offset, kBlockSize).get_bytes()) !=
+             checksum) {
+        device->corrupt_bytes(offset, 512);
       }
     }
   }
@@ -105,6 +127,8 @@ class LostMetadataSalvageTest : public JournalLossFixture {
                             &Manager::abandon_storage, request, kTimeout))
                         .get_status());
   }
+
+  std::vector<std::pair<SimulatedDevice*, std::uint64_t>> corrupt_page_offsets;
 };
 
 TEST_F(LostMetadataSalvageTest, LostRecordRefusesTheVolumeAndItsCopyHasTheCheckpointAndTheLog) {
@@ -129,7 +153,7 @@ TEST_F(LostMetadataSalvageTest, LostRecordRefusesTheVolumeAndItsCopyHasTheCheckp
     const Result<admin::v1::Volume> copy = salvage_volume();
     ASSERT_OK(copy.get_status());
     EXPECT_TRUE(copy->has_outdated_blocks());
-    EXPECT_EQ(copy->unreadable_bytes(), 0);
+    EXPECT_EQ(copy->unreadable_bytes(), 16 * kMiB - 3 * kBlockSize);
   }
   delete_volume("source");
   attach_volume("copy", "host1");
@@ -182,6 +206,8 @@ TEST_F(LostMetadataSalvageTest, SnapshotOfALostCheckpointIsRefused) {
   restart_owner();
   simulator.run_for(20s);
   EXPECT_EQ(attach_snapshot("source@old").get_code(), ErrorCode::kRefused);
+  EXPECT_FALSE(
+      run_command(&Manager::create_volume, make_clone_request("clone", "source@old")).is_ok());
 }
 
 TEST_F(LostMetadataSalvageTest, CopyHasTheRolledBackRootAndTheLog) {
@@ -204,6 +230,8 @@ TEST_F(LostMetadataSalvageTest, CopyHasTheRolledBackRootAndTheLog) {
   const Result<admin::v1::Volume> copy = salvage_volume();
   ASSERT_OK(copy.get_status());
   EXPECT_TRUE(copy->has_outdated_blocks());
+  EXPECT_THAT(list_unreadable_ranges(*copy),
+              ElementsAre(BlockRange{0, 12}, BlockRange{13, kBlockCount - 13}));
   attach_volume("copy", "host1");
   EXPECT_EQ(read_blocks("copy", {0, 12}), 1);
   EXPECT_EQ(read_blocks("copy", {12, 1}), 3);
@@ -235,9 +263,9 @@ class FullClusterSalvageTest : public LostMetadataSalvageTest {
   // The source's copy does not fit.
   void SetUp() override {
     constexpr std::uint64_t kStepBlockCount = 256;
-    constexpr std::uint64_t kBlockCount = 40 * kMiB / kBlockSize;
-    start_cluster({0, 64}, kBlockCount * kBlockSize);
-    for (std::uint64_t block = 0; block < kBlockCount; block += kStepBlockCount) {
+    constexpr std::uint64_t kSourceBlockCount = 40 * kMiB / kBlockSize;
+    start_cluster({0, 64}, kSourceBlockCount * kBlockSize);
+    for (std::uint64_t block = 0; block < kSourceBlockCount; block += kStepBlockCount) {
       write_blocks("source", {block, kStepBlockCount}, 2);
     }
     write_checkpoint();
@@ -318,10 +346,32 @@ TEST_F(LostMetadataSalvageTest, BlockOfACommitBeforeTheLostOneIsCopiedAndListed)
   simulator.run_for(20s);
   const Result<admin::v1::Volume> copy = salvage_volume();
   ASSERT_OK(copy.get_status());
-  ASSERT_EQ(copy->unreadable_bytes(), kBlockSize);
-  EXPECT_EQ(copy->unreadable_ranges(0).offset_bytes(), 20 * kBlockSize);
+  EXPECT_THAT(list_unreadable_ranges(*copy), ElementsAre(BlockRange{0, kBlockCount}));
   attach_volume("copy", "host1");
   EXPECT_EQ(read_blocks("copy", {20, 1}), 2);
+}
+
+TEST_F(LostMetadataSalvageTest, OnlyBlocksThatWereWrittenAfterALostCommitAreNotListed) {
+  start_cluster({0, 64});
+  write_checkpoint();
+  write_blocks("source", {20, 2}, 2);
+  apply_command(&Manager::destage_volume, "source");
+  const proto::Root root = read_source_root();
+  write_blocks("source", {21, 1}, 3);
+  write_blocks("source", {22, 1}, 0);
+  apply_command(&Manager::destage_volume, "source");
+  write_blocks("source", {23, 1}, 4);
+  corrupt_pages(root.last_commit().last_page_checksum());
+  restart_owner();
+  simulator.run_for(20s);
+  const Result<admin::v1::Volume> copy = salvage_volume();
+  ASSERT_OK(copy.get_status());
+  EXPECT_THAT(list_unreadable_ranges(*copy),
+              ElementsAre(BlockRange{0, 21}, BlockRange{24, kBlockCount - 24}));
+  attach_volume("copy", "host1");
+  EXPECT_EQ(read_blocks("copy", {20, 1}), 1);
+  EXPECT_EQ(read_blocks("copy", {21, 1}), 3);
+  EXPECT_EQ(read_blocks("copy", {22, 1}), 0);
 }
 
 TEST_F(LostMetadataSalvageTest, DiscardedBlockOfALostCheckpointIsListed) {
@@ -357,7 +407,7 @@ TEST_F(LostMetadataSalvageTest, CopyHasTheBlocksOfALostCheckpoint) {
 // Each stripe of the code 3+3 loses three units, which include its last page for some.
 TEST_F(LostMetadataSalvageTest, CopyHasTheCodedStripesOfADestroyedRoot) {
   constexpr std::uint64_t kStripeCount = 8;
-  constexpr std::uint64_t kStripeBlockCount = 200;
+  constexpr std::uint64_t kStripeBlockCount = 192;  // A remainder would be a replicated stripe.
   options.storage_count = 6;
   options.cache_size_bytes = 512 * kMiB;  // Each write then becomes one stripe.
   start_cluster({0, 64});
@@ -397,7 +447,34 @@ TEST_F(LostMetadataSalvageTest, CloneOfALostCheckpointIsSalvagedAndFlattened) {
   ASSERT_OK(get_status(run_command(&Manager::flatten_volume,
                                    make_request<admin::v1::FlattenVolumeRequest>("copy"))));
   attach_volume("copy", "host1");
+  EXPECT_EQ(read_blocks("copy", {0, 10}), 1);
   EXPECT_EQ(read_blocks("copy", {10, 4}), 2);
+}
+
+TEST_F(LostMetadataSalvageTest, CopyOfADestroyedRootIsOutdatedIfTheEndOfItsLogIsSilent) {
+  options.host_count = 9;
+  start_cluster({0, 64});
+  const proto::Fragment first_fragment = read_source().fragments(0);
+  destroy_storage();
+  cluster->crash_node(cluster->get_node("host0"), CrashMode::kPowerLoss);
+  proto::VolumeRecord record = read_source();
+  ASSERT_EQ(record.fragments_size(), 1);
+  // A later fragment, whose hosts do not answer.
+  record.mutable_fragments(0)->set_is_sealed(true);
+  record.mutable_fragments(0)->set_last_sequence(1);
+  proto::Fragment& fragment = *record.add_fragments();
+  fragment.set_epoch(first_fragment.epoch() + 1);
+  fragment.set_first_sequence(2);
+  *fragment.mutable_owner() = first_fragment.owner();
+  *fragment.add_copies() = first_fragment.owner();
+  record.set_epoch(fragment.epoch());
+  record.clear_revision();
+  SimulatedMetadataStore store(cluster->get_metadata_server(), cluster->get_operator_loop());
+  ASSERT_OK(get_status(simulator.run_until_ready(
+      store.commit({.mutations = {{make_volume_key(record.id()), record.SerializeAsString()}}}))));
+  const Result<admin::v1::Volume> copy = salvage_volume();
+  ASSERT_OK(copy.get_status());
+  EXPECT_TRUE(copy->has_outdated_blocks());
 }
 
 class CloneSalvageTest : public LostMetadataSalvageTest {

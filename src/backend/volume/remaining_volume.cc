@@ -1,0 +1,257 @@
+#include "backend/volume/remaining_volume.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+#include <vector>
+
+#include "backend/api/read_only_volume.h"
+#include "backend/volume/block_reader.h"
+#include "backend/volume/map/damaged_map.h"
+#include "backend/volume/map/stripe_search.h"
+#include "base/block_ranges.h"
+#include "base/probe.h"
+
+namespace twinblk::stripe {
+namespace {
+
+using Ranges = std::vector<BlockRange>;
+
+// The newest stripe that a lost checkpoint or commit record may have named.
+StripeId find_last_lost_id(const proto::Root& root, const MapParts& parts) {
+  if (const std::vector<LoadedCommitRecord>& records = parts.chain.records; !records.empty()) {
+    const std::optional<StoredStripe>& predecessor = records.front().record.predecessor;
+    if (predecessor) {
+      return predecessor->pointer.id;
+    }
+  } else if (const std::optional<StoredStripe> last_commit = get_last_commit(root)) {
+    return last_commit->pointer.id;
+  }
+  return decode_stripe_id(root.checkpoint().id());
+}
+
+// The entries of the records for a range of blocks.
+struct MapWindow {
+  MapWindow(const VolumeContext& volume, BlockRange initial_range)
+      : context(volume.loop, volume.store, volume.root_register, volume.options, volume.root),
+        range(initial_range) {}
+
+  // Drops the entries of the range's second half.
+  void shrink_range() {
+    COUNT_PROBE("stripe_volume.salvage_window_shrunk");
+    const std::vector<MapEntry> entries = context.frozen.list_entries(range);
+    range = context.frozen.limit_range(range, std::max<std::size_t>(entries.size() / 2, 1));
+    context.frozen = {};
+    for (const MapEntry& entry : entries) {
+      assign_entry(entry);
+    }
+  }
+
+  void assign_entry(const MapEntry& entry) {
+    if (entry.get_range().overlaps(range)) {
+      context.frozen.assign_entry(entry);
+    }
+  }
+
+  VolumeContext context;
+  BlockReader reader{context};
+  BlockRange range;
+  Ranges verified_ranges;
+};
+
+class OpenRemainingVolume final : public ReadOnlyVolume {
+ public:
+  OpenRemainingVolume(EventLoop& loop, std::unique_ptr<StripeStore> store,
+                      std::unique_ptr<RootRegister> root_register, RemainingVolumeOptions options)
+      : store_(std::move(store)),
+        root_register_(std::move(root_register)),
+        options_(std::move(options)),
+        context_(loop, *store_, *root_register_,
+                 {.volume_id = options_.volume_id, .memory = options_.memory},
+                 options_.root.value_or(proto::Root())) {}
+
+  // Returns false if no stripe is usable.
+  Future<Result<bool>> load_map() {
+    Future<Result<bool>> search = options_.root ? find_parts_of_root() : find_parts_without_root();
+    const Result<bool> has_stripes = co_await search;
+    CO_RETURN_IF_ERROR(has_stripes);
+    Result<std::shared_ptr<MapTree>> tree =
+        co_await read_tree(context_, parts_.checkpoint,
+                           find_checkpoint_generation(context_.root, parts_.chain.records));
+    CO_RETURN_IF_ERROR(tree);
+    context_.tree = *std::move(tree);
+    context_.set_catalog(std::make_shared<proto::SnapshotCatalog>(derive_catalog(parts_)));
+    generations_ = std::make_shared<GenerationSet>(list_generations());
+    co_return has_stripes;
+  }
+
+  Future<Result<std::vector<Extent>>> read(BlockRange range) override {
+    std::vector<Extent> extents;
+    for (BlockRange part{range.first, 0}; part.get_end() < range.get_end();) {
+      const Result<std::shared_ptr<MapWindow>> window = co_await get_window(part.get_end());
+      CO_RETURN_IF_ERROR(window);
+      part = (*window)->range.intersect({part.get_end(), range.get_end() - part.get_end()});
+      const ReadSource source{*store_, generations_};
+      Result<std::vector<Extent>> read = co_await (*window)->reader.read_blocks(part, source);
+      CO_RETURN_IF_ERROR(read);
+      std::ranges::move(*read, std::back_inserter(extents));
+    }
+    co_return std::move(extents);
+  }
+
+  Future<Result<WrittenRanges>> find_written_ranges(BlockRange range) override {
+    WrittenRanges ranges;
+    for (BlockRange part{range.first, 0}; part.get_end() < range.get_end();) {
+      const Result<std::shared_ptr<MapWindow>> window = co_await get_window(part.get_end());
+      CO_RETURN_IF_ERROR(window);
+      part = (*window)->range.intersect({part.get_end(), range.get_end() - part.get_end()});
+      const ReadSource source{*store_, generations_};
+      Result<WrittenRanges> written =
+          co_await (*window)->reader.find_written_ranges_by_leaf(part, source);
+      CO_RETURN_IF_ERROR(written);
+      std::ranges::copy(subtract_ranges(Ranges(1, part), (*window)->verified_ranges),
+                        std::back_inserter(written->lost));
+      for (const auto list :
+           {&WrittenRanges::allocated, &WrittenRanges::zeroed, &WrittenRanges::lost}) {
+        std::ranges::copy((*written).*list, std::back_inserter(ranges.*list));
+        ranges.*list = merge_ranges(std::move(ranges.*list));
+      }
+    }
+    co_return std::move(ranges);
+  }
+
+  Future<Result<Ranges>> find_allocated_ranges(BlockRange range) override {
+    Result<WrittenRanges> written = co_await find_written_ranges(range);
+    CO_RETURN_IF_ERROR(written);
+    co_return std::move(written->allocated);
+  }
+
+  void set_rate(const VolumeRate& /*rate*/) override {}
+
+ private:
+  Future<Result<bool>> find_parts_of_root() {
+    CO_RETURN_IF_ERROR(validate_root(context_.root));
+    Result<MapParts> parts = co_await read_named_parts(context_);
+    CO_RETURN_IF_ERROR(parts);
+    parts_ = *std::move(parts);
+    named_record_count_ = parts_.chain.records.size();
+    has_lost_part_ = parts_.is_checkpoint_lost || !parts_.chain.status.is_ok();
+    if (has_lost_part_) {
+      const Status status = co_await add_found_records(find_last_lost_id(context_.root, parts_));
+      CO_RETURN_IF_ERROR(status);
+    }
+    co_return true;
+  }
+
+  Future<Result<bool>> find_parts_without_root() {
+    const Result<std::optional<Checkpoint>> checkpoint = co_await search_checkpoint(*store_);
+    CO_RETURN_IF_ERROR(checkpoint);
+    parts_.checkpoint = checkpoint->value_or(Checkpoint());
+    has_lost_part_ = true;
+    // No generation of the stripes is higher.
+    context_.root.set_closed_generation_count(kMaxGeneration / 2);
+    const Status status = co_await add_found_records(std::nullopt);
+    CO_RETURN_IF_ERROR(status);
+    co_return checkpoint->has_value() || !parts_.chain.records.empty();
+  }
+
+  Future<Status> add_found_records(std::optional<StripeId> last_id) {
+    Result<std::vector<LoadedCommitRecord>> records = co_await search_records(
+        *store_, parts_.checkpoint, std::move(parts_.chain.records), last_id);
+    CO_RETURN_IF_ERROR(records);
+    parts_.chain.records = *std::move(records);
+    co_return Status();
+  }
+
+  GenerationSet list_generations() const {
+    if (options_.snapshot_id == 0) {
+      return *context_.volume_generations;
+    }
+    if (!options_.generations.empty()) {
+      return options_.generations;
+    }
+    const auto* snapshot = find_snapshot(*context_.catalog, options_.snapshot_id);
+    // Every snapshot sees these two. A further one could show the volume's later writes.
+    return snapshot != nullptr ? list_snapshot_generations(*context_.catalog, *snapshot)
+                               : GenerationSet{{kBaseGeneration, kFirstGeneration + 1}};
+  }
+
+  // The result has `block`, and stays valid when another window replaces it.
+  Future<Result<std::shared_ptr<MapWindow>>> get_window(std::uint64_t block) {
+    const Semaphore::Permit permit = co_await window_mutex_.acquire();
+    if (!window_ || !window_->range.overlaps({block, 1})) {
+      window_.reset();
+      Result<std::shared_ptr<MapWindow>> window = co_await load_window(block);
+      CO_RETURN_IF_ERROR(window);
+      window_ = *std::move(window);
+    }
+    co_return window_;
+  }
+
+  // One pass yields the entries and the verified ranges, so no loss can fall between the two.
+  Future<Result<std::shared_ptr<MapWindow>>> load_window(std::uint64_t first_block) {
+    const auto window = std::make_shared<MapWindow>(
+        context_, BlockRange{first_block, kAllBlocks.count - first_block});
+    const std::span<const LoadedCommitRecord> records = parts_.chain.records;
+    const std::span<const LoadedCommitRecord> named_records = records.last(named_record_count_);
+    const Generation named_generation = find_checkpoint_generation(context_.root, named_records);
+    Ranges verified(has_lost_part_ ? 0 : 1, kAllBlocks);
+    const auto apply_entries = [&](const LoadedCommitRecord& loaded,
+                                   const Result<std::vector<MapEntry>>& entries) {
+      if (!entries.is_ok()) {
+        verified.resize(is_relocation(loaded.record) ? verified.size() : 0);
+        return;
+      }
+      const bool is_named = &loaded >= named_records.data();
+      for (const MapEntry& entry : *entries) {
+        // A found stripe of a later generation was never committed.
+        if (is_named || entry.generation <= named_generation) {
+          window->assign_entry(entry);
+        }
+        if (is_named && loaded.record.generation != kBaseGeneration &&
+            !clip_ranges(*generations_, {entry.generation, 1}).empty()) {
+          verified.push_back(entry.get_range());
+        }
+      }
+      if (window->context.frozen.get_memory_bytes() > options_.max_entry_bytes) {
+        window->shrink_range();
+      }
+    };
+    Future<Status> visit = visit_record_entries(context_, records, apply_entries);
+    const Status status = co_await visit;
+    CO_RETURN_IF_ERROR(status);
+    window->verified_ranges = merge_ranges(std::move(verified));
+    add_stripe_pointers(window->context, parts_);
+    window->context.tree = context_.tree;
+    window->context.set_catalog(context_.catalog);
+    window->context.update_memory_usage();
+    co_return window;
+  }
+
+  std::unique_ptr<StripeStore> store_;
+  std::unique_ptr<RootRegister> root_register_;
+  const RemainingVolumeOptions options_;
+  VolumeContext context_;
+  MapParts parts_;  // Its chain starts with the records that only the search has found.
+  std::size_t named_record_count_ = 0;
+  bool has_lost_part_ = false;  // Before the named records.
+  std::shared_ptr<const GenerationSet> generations_;
+  Semaphore window_mutex_{1};
+  std::shared_ptr<MapWindow> window_;
+};
+
+}  // namespace
+
+Future<Result<RemainingVolume>> open_remaining_volume(EventLoop& loop,
+                                                      std::unique_ptr<StripeStore> store,
+                                                      std::unique_ptr<RootRegister> root_register,
+                                                      RemainingVolumeOptions options) {
+  auto volume = std::make_unique<OpenRemainingVolume>(loop, std::move(store),
+                                                      std::move(root_register), std::move(options));
+  const Result<bool> has_stripes = co_await volume->load_map();
+  CO_RETURN_IF_ERROR(has_stripes);
+  RemainingVolume remaining{std::move(volume), *has_stripes};
+  co_return std::move(remaining);
+}
+
+}  // namespace twinblk::stripe
