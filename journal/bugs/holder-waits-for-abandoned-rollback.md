@@ -1,4 +1,4 @@
-# An attached volume waits after its rolled-back drives were abandoned (open)
+# An attached volume waits after its rolled-back drives were abandoned
 
 **Found by** an independent tester (a model; part: record), with `multiple_rack_loss_model`.
 
@@ -7,6 +7,9 @@ waited. Its salvage works, and its next lease is refused.
 
 **Cause.** The command gives up only silent drives. A holder stops waiting for its last root only when no drive that stored it is a member, and these still are.
 
-**Not tried.** The command could mark the root groups whose members report refused commits, and a holder would end at that mark.
+**Fix.** An accepted abandonment increments a counter of each answering drive of the named nodes. A holder whose root all replicas lack ends if a counter has changed since its last commit. That erases nothing:
+the next lease is refused below the anchor, and serves again if the drives' current contents return.
 
-**Test.** `RunningHolderEndsAfterTheAbandonmentOfRolledBackDrives` is an expected failure. It also checks that the commit never succeeds, and that the health names the rollback.
+**Rejected.** Marking the groups that report refused commits, since an idle holder has sent none when the command runs.
+
+**Tests.** `RunningHolderEndsAfterTheAbandonmentOfRolledBackDrives` and `HolderWaitsForDrivesThatWereRolledBackAfterAnAbandonment` failed before.

@@ -406,7 +406,7 @@ class ReplicatedRootRegister final : public RootRegister {
       }
       if (!responses->empty()) {
         record_pins(*responses, {epoch_, request.commit_number()});
-        predecessor_group_ = group;
+        record_predecessor(group);
         co_return true;
       }
     }
@@ -425,7 +425,7 @@ class ReplicatedRootRegister final : public RootRegister {
     uses_older_version_ = older_commit.is_ready();
     uses_partial_commits_ = !uses_older_version_;
     if (partial_commit.is_ready()) {
-      predecessor_group_ = std::move(group);
+      record_predecessor(std::move(group));
     }
   }
 
@@ -495,15 +495,31 @@ class ReplicatedRootRegister final : public RootRegister {
     }
   }
 
-  // Fails if an operator has given up every drive that stored this writer's last root.
+  std::uint64_t count_predecessor_abandonments() const {
+    std::uint64_t count = 0;
+    for (const proto::GroupMember& member : predecessor_group_.members()) {
+      const proto::Drive* drive = caller_.groups.find_drive(DriveId{member.drive_id()});
+      count += drive != nullptr ? drive->abandonment_count() : 0;
+    }
+    return count;
+  }
+
+  void record_predecessor(proto::StripeGroup group) {
+    predecessor_group_ = std::move(group);
+    abandonment_count_ = count_predecessor_abandonments();
+  }
+
+  // Fails if an operator has given up every drive that stored this writer's last root, or the
+  // contents that one of them had then.
   Status check_predecessor_drives(const proto::StripeGroup& group) const {
     const auto is_member = [&group](const proto::RootReplicaAddress& replica) {
       return std::ranges::count(group.members(), replica.drive_id(),
                                 &proto::GroupMember::drive_id) > 0;
     };
     if (is_acquired_ &&
-        std::ranges::none_of(list_replicas(predecessor_group_, {proto::GroupMember::IN_SYNC}),
-                             is_member)) {
+        (count_predecessor_abandonments() > abandonment_count_ ||
+         std::ranges::none_of(list_replicas(predecessor_group_, {proto::GroupMember::IN_SYNC}),
+                              is_member))) {
       return make_error(ErrorCode::kFenced,
                         "volume_id={}: root group_id={:x} has lost every drive that had the root",
                         volume_id_, group_id_);
@@ -567,6 +583,7 @@ class ReplicatedRootRegister final : public RootRegister {
   std::function<Future<Status>()> commit_check_;
   std::uint64_t commit_number_ = 0;
   proto::StripeGroup predecessor_group_;  // The version under which its last root was stored.
+  std::uint64_t abandonment_count_ = 0;   // Of its drives at that time.
   bool uses_older_version_ = false;       // The directory had a newer one then.
   bool uses_partial_commits_ = false;     // That commit skipped a member.
   std::string shared_state_;              // Of its last root.

@@ -135,9 +135,21 @@ Future<Result<bool>> Converter::run_round() {
     idle_generation_ = generation;
     co_return false;
   }
+  co_await update_unlisted_ancestors();
   status = co_await finish_if_converted();
   CO_RETURN_IF_ERROR(status);
   co_return false;
+}
+
+Future<> Converter::update_unlisted_ancestors() {
+  if (context_.cache.get_entry_revision(kAbandonedObjectsKey) == 0 ||
+      list_unrecorded_parent_ids(context_.cache) == unlisted_ancestor_ids_) {
+    co_return;
+  }
+  Result<std::set<std::uint64_t>> ids = co_await find_unlisted_ancestors(context_);
+  if (ids.is_ok()) {
+    unlisted_ancestor_ids_ = *std::move(ids);
+  }
 }
 
 FrozenObjects Converter::describe_objects(const std::vector<std::uint64_t>& volume_ids) const {
@@ -352,9 +364,11 @@ bool Converter::is_object_released(std::uint64_t object_id,
   if (parent_ids.contains(object_id) || !cache.get_unreadable_keys().empty()) {
     return false;
   }
-  // Any unlisted object may be the ancestor of a parent without a record.
+  // Any unlisted object may be the ancestor of a parent whose root was not read.
   return cache.is_volume_deleted(object_id) ||
-         (parent_ids.empty() && cache.get_entry_revision(kAbandonedObjectsKey) != 0 &&
+         (std::ranges::includes(unlisted_ancestor_ids_, parent_ids) &&
+          !unlisted_ancestor_ids_.contains(object_id) &&
+          cache.get_entry_revision(kAbandonedObjectsKey) != 0 &&
           require_complete_metadata(context_).is_ok() &&
           !cache.get_image_table().may_contain_id(object_id));
 }
@@ -420,7 +434,8 @@ void Converter::add_replica_problems(RedundancyReport& report) const {
   if (min_count < kReplicaCount) {
     add_problem(report, min_count == 0 ? RedundancyLevel::kCritical : RedundancyLevel::kDegraded,
                 fmt::format("some unconverted chunks have replica_count={} on the running storage "
-                            "nodes; start the others with their original devices",
+                            "nodes; start the others with their original devices. Blocks that "
+                            "release 0.1.0 wrote wait for that, or for `twinblk node remove`",
                             min_count));
   }
 }

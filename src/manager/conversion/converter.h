@@ -43,6 +43,7 @@ class Converter {
   Future<Status> store_records(proto::FreezeRecord record, const proto::ChunkPlacement* map);
   Future<> poll_inventories(std::vector<std::uint64_t> object_ids);
   Future<Status> record_inventories();
+  Future<> update_unlisted_ancestors();
   FrozenObjects describe_objects(const std::vector<std::uint64_t>& volume_ids) const;
   // Fails if a record may still appear that needs the metadata of the frozen stores.
   Status require_final_records() const;
@@ -59,6 +60,7 @@ class Converter {
   Revision map_revision_ = 0;
   proto::FreezeRecord record_;
   Inventories inventories_;
+  std::set<std::uint64_t> unlisted_ancestor_ids_;  // See find_unlisted_ancestors().
   Status round_error_;
   // The generation in which a round has found nothing to adopt after the end of the conversion.
   std::optional<std::uint64_t> idle_generation_;

@@ -51,4 +51,28 @@ Future<Status> add_unlisted_ancestors(ManagerContext& context, proto::Root paren
   co_return Status();
 }
 
+Future<Result<std::set<std::uint64_t>>> find_unlisted_ancestors(ManagerContext& context) {
+  std::vector<proto::ParentSnapshot> parents;
+  for (const auto& [volume_id, volume] : context.cache.get_volumes()) {
+    if (volume.has_parent() && context.cache.find_volume(volume.parent().volume_id()) == nullptr) {
+      parents.push_back(volume.parent());
+    }
+  }
+  std::set<std::uint64_t> ids;
+  while (!parents.empty()) {
+    const proto::ParentSnapshot parent = parents.back();
+    parents.pop_back();
+    if (!ids.insert(parent.volume_id()).second) {
+      continue;
+    }
+    const Result<proto::Root> root =
+        co_await read_volume_root(context, parent.volume_id(), parent.root_group_id());
+    CO_RETURN_IF_ERROR(root);
+    if (root->has_parent()) {
+      parents.push_back(root->parent());
+    }
+  }
+  co_return std::move(ids);
+}
+
 }  // namespace twinblk

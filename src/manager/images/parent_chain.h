@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <vector>
 
 #include "manager/context.h"
@@ -17,5 +18,9 @@ std::vector<std::uint64_t> list_ancestor_ids(const MetadataCache& cache,
 // record.
 Future<Status> add_unlisted_ancestors(ManagerContext& context, proto::Root parent_root,
                                       proto::VolumeRecord& clone);
+
+// Returns the volumes without a record that a listed volume may need, and their ancestors. It reads
+// their roots, and fails if one is missing. The result can only shrink until the next restore.
+Future<Result<std::set<std::uint64_t>>> find_unlisted_ancestors(ManagerContext& context);
 
 }  // namespace twinblk

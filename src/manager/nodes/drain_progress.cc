@@ -246,11 +246,19 @@ Future<Result<DrainProgress>> measure_storage_drain(AdminServices& services, std
     progress.add_wait_reasons(
         fmt::format("{} placement groups are being copied to other nodes", copying_count));
   }
-  if (copying_count < progress.placement_group_count()) {
+  const std::uint32_t closed_count = placement.count_closed_groups_on_node(name);
+  if (closed_count > 0) {
+    progress.add_wait_reasons(fmt::format(
+        "{} placement groups are too wide for the remaining nodes, and wait for the volumes to "
+        "rewrite their stripes. A volume with an unreadable block cannot until that is "
+        "overwritten; or add a storage node",
+        closed_count));
+  }
+  if (copying_count + closed_count < progress.placement_group_count()) {
     progress.add_wait_reasons(
         fmt::format("{} placement groups wait for a storage node that is up, has space and is in "
                     "another rack than their other replicas",
-                    progress.placement_group_count() - copying_count));
+                    progress.placement_group_count() - copying_count - closed_count));
   }
   add_reasons(progress, std::move(report.problems));
   co_return std::move(progress);

@@ -129,6 +129,10 @@ class ActiveController final : public GroupController {
     TableChanges changes = make_changes();
     changes.comparisons.push_back(loss.allocator_comparison);
     const AbandonedGroupCounts counts = plan_abandonment(servers, loss.destroyed_nodes, changes);
+    if (counts.get_total_count() == 0) {
+      changes.drives.clear();
+    }
+    abandon_former_contents(servers, loss.destroyed_nodes, changes);
     // The poll says nothing about a drive that has appeared or returned meanwhile.
     for (const DriveChange& change : changes.drives) {
       if (change.drive.version() > poll_version) {
@@ -136,7 +140,7 @@ class ActiveController final : public GroupController {
                              change.drive.id());
       }
     }
-    if (loss.is_accepted && counts.get_total_count() > 0) {
+    if (loss.is_accepted && !changes.drives.empty()) {
       status = co_await store_.commit_changes(std::move(changes), store_.get_revision());
       CO_RETURN_IF_ERROR(status);
       spdlog::warn("an operator abandoned the nodes {}: lost_group_count={} blocked_group_count={}",
@@ -156,8 +160,15 @@ class ActiveController final : public GroupController {
     return static_cast<std::uint32_t>(
         std::ranges::count_if(list_groups_on_node(node_name), [&](GroupId group_id) {
           const proto::StripeGroup& group = *get_table().find_group(group_id);
-          return group.state() == proto::StripeGroup::CLOSED ||
+          return group.state() != proto::StripeGroup::CLOSED &&
                  std::ranges::any_of(group.members(), is_changing);
+        }));
+  }
+
+  std::uint32_t count_closed_groups_on_node(const std::string& node_name) const override {
+    return static_cast<std::uint32_t>(
+        std::ranges::count_if(list_groups_on_node(node_name), [&](GroupId group_id) {
+          return get_table().find_group(group_id)->state() == proto::StripeGroup::CLOSED;
         }));
   }
 
@@ -308,6 +319,20 @@ class ActiveController final : public GroupController {
       }
     }
     return group_ids;
+  }
+
+  // A lease holder then stops waiting for a root that these drives have lost by a rollback.
+  void abandon_former_contents(const std::vector<ServerPoll>& servers,
+                               const std::set<std::string>& node_names,
+                               TableChanges& changes) const {
+    FleetView view(get_table(), servers, /*includes_new_drives=*/false);
+    for (const DriveView& drive : view.get_drives()) {
+      if (drive.report != nullptr && node_names.contains(drive.record.node_name())) {
+        proto::Drive record = *get_table().find_drive(DriveId{drive.record.id()});
+        record.set_abandonment_count(record.abandonment_count() + 1);
+        changes.drives.push_back({std::move(record)});
+      }
+    }
   }
 
   // Marks the silent drives of `node_names`, and counts the groups that cannot be repaired without

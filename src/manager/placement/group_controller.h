@@ -81,6 +81,8 @@ class GroupController {
   virtual std::uint32_t count_groups_on_node(const std::string& node_name) const = 0;
   // Those among them whose data is being copied.
   virtual std::uint32_t count_copying_groups_on_node(const std::string& node_name) const = 0;
+  // Those among them whose stripes the volumes must rewrite with a narrower code.
+  virtual std::uint32_t count_closed_groups_on_node(const std::string& node_name) const = 0;
 
   // Returns a random root group among those with the most in-sync replicas. Fails with
   // kUnavailable while none can store a root.

@@ -738,7 +738,8 @@ class RestorePlanner {
     }
   }
 
-  // Ids that the lost history may have allocated are skipped: never reused, and never deleted.
+  // Ids that the lost history may have allocated are skipped: never reused, and deleted only
+  // after abandon_refusals().
   void advance_volume_ids() {
     std::vector<std::uint64_t> ids;
     for (const auto& [id, object_key] : list_object_keys(plan_.values)) {
@@ -822,6 +823,12 @@ class RestorePlanner {
     }
     if (!refusals_.empty() && plan_.values.contains(conversion::kChunkPlacementKey)) {
       plan_.values.emplace(kAbandonedObjectsKey, "1");
+    }
+    const std::string key(kClusterKey);
+    if (auto cluster = find_record<proto::ClusterRecord>(plan_.values, key);
+        cluster && !refusals_.empty()) {
+      cluster->set_abandoned_end_id(cluster->next_volume_id());
+      store_record(plan_.values, key, *cluster);
     }
     refusals_.clear();
     return {};

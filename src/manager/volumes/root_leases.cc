@@ -45,12 +45,9 @@ Future<bool> check_any_host_answers(ManagerContext& context, const proto::Volume
   co_return false;
 }
 
-// True if `host` answers, but reaches too few of the working replicas of the volume's root.
-Future<bool> check_host_is_isolated(ManagerContext& context, const proto::NodeRecord& host,
-                                    const proto::VolumeRecord& record) {
-  if (context.volume_roots == nullptr) {
-    co_return false;
-  }
+// Returns the servers of the working replicas of the volume's root.
+std::vector<Endpoint> list_root_servers(ManagerContext& context,
+                                        const proto::VolumeRecord& record) {
   const stripe::GroupTable& table = context.volume_roots->get_controller().get_table();
   const proto::StripeGroup* group = table.find_group(stripe::GroupId{record.root_group_id()});
   std::vector<Endpoint> servers;
@@ -61,6 +58,16 @@ Future<bool> check_host_is_isolated(ManagerContext& context, const proto::NodeRe
       servers.push_back({drive.node_name(), drive.address()});
     }
   }
+  return servers;
+}
+
+// True if `host` answers, but reaches too few of those.
+Future<bool> check_host_is_isolated(ManagerContext& context, const proto::NodeRecord& host,
+                                    const proto::VolumeRecord& record) {
+  if (context.volume_roots == nullptr) {
+    co_return false;
+  }
+  const std::vector<Endpoint> servers = list_root_servers(context, record);
   const std::vector<Endpoint> hosts(1, get_volume_endpoint(host, record));
   const std::vector<bool> are_reachable =
       co_await stripe::probe_servers(context.rpc_client, hosts, servers, kHolderPingTimeout);
@@ -195,6 +202,22 @@ Future<Status> wait_for_durable_records(Operation& operation) {
   operation.pending_step =
       "too few of the storage nodes that replicate the metadata have stored it";
   return context.replicas.wait_until_durable(revision);
+}
+
+Future<bool> check_holder_may_run(ManagerContext& context, const proto::VolumeView& view) {
+  const proto::VolumeRecord& record = view.volume();
+  const proto::NodeRecord* holder = find_view_node(view, record.lease().host());
+  if (holder == nullptr) {
+    co_return false;
+  }
+  std::vector<Endpoint> witnesses = list_root_servers(context, record);
+  for (const proto::NodeRecord& host : sample_hosts(context, SIZE_MAX, holder->name())) {
+    witnesses.push_back(get_volume_endpoint(host, record));
+  }
+  const std::vector<Endpoint> suspects(1, get_volume_endpoint(*holder, record));
+  const std::vector<bool> are_reachable =
+      co_await stripe::probe_servers(context.rpc_client, witnesses, suspects, kHolderPingTimeout);
+  co_return are_reachable.empty() || are_reachable.front();
 }
 
 Future<Status> ensure_lease_holder(Operation& operation, proto::VolumeView& view,

@@ -18,6 +18,10 @@ inline constexpr std::size_t kMaxLeaseCountForCommand = 64;
 // change of a root that is safe only under such a record.
 Future<Status> wait_for_durable_records(Operation& operation);
 
+// Returns false only if other hosts or the storage nodes of the volume's root answer, and none of
+// them reaches its lease holder.
+Future<bool> check_holder_may_run(ManagerContext& context, const proto::VolumeView& view);
+
 // Succeeds if the volume's lease holder answers, or once a host has a root lease, which updates
 // `view`. Gives kTimeout while one of the volume's own hosts is expected to take the lease.
 Future<Status> ensure_lease_holder(Operation& operation, proto::VolumeView& view,

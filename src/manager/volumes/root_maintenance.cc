@@ -14,6 +14,7 @@
 #include "manager/placement/group_controller.h"
 #include "manager/restore/metadata_completeness.h"
 #include "manager/snapshots/snapshot_records.h"
+#include "manager/volumes/abandoned_volumes.h"
 #include "manager/volumes/attachment.h"
 #include "manager/volumes/log_key_copier.h"
 #include "manager/volumes/root_changes.h"
@@ -93,6 +94,7 @@ RootMaintenance::RootMaintenance(AdminServices& services, stripe::GroupDirectory
 
 Future<> RootMaintenance::run_continuously() {
   const Future<> log_key_copies = copy_log_keys_continuously(context_);
+  const Future<> abandoned_volume_deletions = delete_abandoned_volumes(services_, groups_);
   while (true) {
     co_await context_.loop.sleep_for(kPollInterval);
     if (context_.store.check_state().is_ok()) {
@@ -131,16 +133,24 @@ void RootMaintenance::start_volume_tasks() {
 void RootMaintenance::start_recoding_tasks() {
   if (services_.placement.get_table().list_closed_groups().empty()) {
     next_recoding_times_.clear();
+    next_holder_check_times_.clear();
     return;
   }
-  std::vector<std::uint64_t> volume_ids;
+  const TimePoint now = context_.loop.get_time();
+  std::vector<std::uint64_t> unheld_ids;
+  std::vector<std::uint64_t> logged_ids;
   for (const auto& [volume_id, record] : context_.cache.get_volumes()) {
-    if (record.lease().host().empty() &&
-        next_recoding_times_[volume_id] <= context_.loop.get_time()) {
-      volume_ids.push_back(volume_id);
+    if (record.lease().host().empty()) {
+      if (next_recoding_times_[volume_id] <= now) {
+        unheld_ids.push_back(volume_id);
+      }
+    } else if (!record.fragments().empty() && next_holder_check_times_[volume_id] <= now) {
+      logged_ids.push_back(volume_id);
     }
   }
-  start_tasks(recodings_, &RootMaintenance::grant_recoding_lease, std::move(volume_ids));
+  start_tasks(recodings_, &RootMaintenance::grant_recoding_lease, std::move(unheld_ids));
+  start_tasks(recoding_holder_checks_, &RootMaintenance::check_recoding_holder,
+              std::move(logged_ids));
 }
 
 void RootMaintenance::start_tombstone_tasks() {
@@ -225,6 +235,36 @@ Future<Status> RootMaintenance::grant_recoding_lease(Operation& operation,
     next_recoding_times_[volume_id] = context_.loop.get_time() + kRecodingInterval;
   }
   co_return status;
+}
+
+// A volume whose log is unavailable may have a dead holder, and a running one uses the root only
+// after a request.
+Future<Status> RootMaintenance::check_recoding_holder(Operation& operation,
+                                                      std::uint64_t volume_id) {
+  next_holder_check_times_[volume_id] = context_.loop.get_time() + kRecodingInterval;
+  const proto::RootChanges no_changes;
+  while (true) {
+    const Result<proto::VolumeView> view = co_await context_.records.read_view(volume_id);
+    CO_RETURN_IF_ERROR(view);
+    const VolumeHealth health = co_await check_volume_health(context_, view->volume());
+    if (!health.is_refused || is_unverified(view->volume())) {
+      co_return Status();
+    }
+    // Hosts that have lost only their links to the managers still serve their guest.
+    if (!health.has_holder_report) {
+      const bool may_serve = co_await check_holder_may_run(context_, *view);
+      if (may_serve) {
+        co_return Status();
+      }
+    }
+    const auto catalog = co_await change_root(operation, volume_id, no_changes);
+    if (catalog.is_ok()) {
+      COUNT_PROBE("manager.refused_volume_recoded");
+      co_return Status();
+    }
+    const Status status = co_await operation.wait_before_retry(catalog.get_status());
+    CO_RETURN_IF_ERROR(status);
+  }
 }
 
 Future<Status> RootMaintenance::release_parent(Operation& operation, std::uint64_t volume_id) {

@@ -30,6 +30,7 @@ class RootMaintenance {
 
   Future<Status> keep_root_lease(Operation& operation, std::uint64_t volume_id);
   Future<Status> grant_recoding_lease(Operation& operation, std::uint64_t volume_id);
+  Future<Status> check_recoding_holder(Operation& operation, std::uint64_t volume_id);
   Future<Status> release_parent(Operation& operation, std::uint64_t volume_id);
   Future<Status> commit_pending_tombstone(Operation& operation, std::uint64_t volume_id);
 
@@ -42,8 +43,11 @@ class RootMaintenance {
   Tasks flattenings_;
   Tasks parent_releases_;
   Tasks recodings_;
+  Tasks recoding_holder_checks_;
   Tasks tombstones_;
-  std::map<std::uint64_t, TimePoint> next_recoding_times_;  // By volume id.
+  // By volume id.
+  std::map<std::uint64_t, TimePoint> next_recoding_times_;
+  std::map<std::uint64_t, TimePoint> next_holder_check_times_;
   Future<> task_;
 };
 

@@ -2,7 +2,6 @@
 
 #include "journal_loss_fixture.h"
 #include "manager/store/metadata_history.h"
-#include "support/checkers/targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -67,9 +66,7 @@ TEST_F(AbandonedRefusalTest, DeletedParentOfAnAbandonedCloneIsFreed) {
   restore_request.set_abandon_refusals(true);
   restore_backup();
   apply_command(&Manager::delete_volume, "source");
-  simulator.run_for(120s);
-  expect_at_most("hidden_record_count", static_cast<double>(read_volume_records(*cluster).size()),
-                 0, ExpectedFailure{.regression_limit = 1});
+  expect_nothing_leaked();
 }
 
 }  // namespace

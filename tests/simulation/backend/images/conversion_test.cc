@@ -66,12 +66,15 @@ class ConversionTest : public CloneFixture {
     return *response;
   }
 
-  bool is_object_released(std::uint64_t object_id) {
+  proto::ConversionProgress get_progress(std::uint64_t object_id) {
     proto::GetConversionProgressRequest request;
     request.set_map_id(kMapId);
     request.add_object_ids(object_id);
-    const auto progress = call_manager<proto::ConversionProgress>({"storage0", "storage"}, request);
-    return progress.converted_block_counts(0) != 0;
+    return call_manager<proto::ConversionProgress>({"storage0", "storage"}, request);
+  }
+
+  bool is_object_released(std::uint64_t object_id) {
+    return get_progress(object_id).converted_block_counts(0) != 0;
   }
 
   // Every block of the mock has data.
@@ -140,12 +143,23 @@ TEST_F(ConversionTest, AbandonedRefusalKeepsTheUnlistedAncestorsOfAVolume) {
   EXPECT_FALSE(is_object_released(unlisted_id));
 }
 
-// No root names the object, but the managers do not read the roots of unlisted ancestors.
-TEST_F(ConversionTest, AbandonedRefusalReleasesAnObjectThatIsNoAncestor) {
+// Its root is missing, so it may have had any parent.
+TEST_F(ConversionTest, AbandonedRefusalKeepsEveryObjectWhileAnAncestorIsUnknown) {
   add_unlisted_ancestor();
   start_conversion({kAbandonedObjectsKey, "1"});
-  expect_at_least("released_object_count", is_object_released(unlisted_id + 1) ? 1 : 0, 1,
-                  ExpectedFailure{.regression_limit = 0});
+  EXPECT_FALSE(is_object_released(unlisted_id + 1));
+}
+
+TEST_F(ConversionTest, AbandonedRefusalReleasesAnObjectThatIsNoAncestor) {
+  create_snapshot("source@base");
+  attach_new_clone("clone", "source@base");
+  apply_command(&Manager::detach_volume, "source");
+  simulator.run_for(10s);
+  const std::uint64_t parent_id = apply_command(&Manager::show_volume, "source").id();
+  store_values({{make_volume_key(parent_id), std::nullopt}});
+  start_conversion({kAbandonedObjectsKey, "1"});
+  EXPECT_TRUE(is_object_released(unlisted_id));
+  EXPECT_FALSE(is_object_released(parent_id));
 }
 
 // Each chunk can then be freed before the next one is copied.

@@ -1,7 +1,6 @@
 // Groups whose drives an operator has declared destroyed.
 
 #include "server_fixture.h"
-#include "support/checkers/targets/target_check.h"
 
 namespace twinblk::stripe::testing {
 namespace {
@@ -69,22 +68,31 @@ TEST_F(AbandonedDriveTest, AbandonmentOfRolledBackDrivesServesNoOldData) {
   }
 }
 
-// The drives answer, so the command gives up nothing, and the commit waits for their contents.
 TEST_F(AbandonedDriveTest, RunningHolderEndsAfterTheAbandonmentOfRolledBackDrives) {
   start_and_overwrite();
   exchange_drives(old_images_);
   get_simulator().run_for(3s);
   abandon_nodes(node_names_);
   Future<Status> write = start_write({0, 1}, 8);
-  const bool has_ended = completes_within(write, 30s);
-  expect_at_least("has_commit_ended", has_ended ? 1 : 0, 1, ExpectedFailure{});
-  if (has_ended) {
-    EXPECT_EQ(write.get_value().get_code(), ErrorCode::kFenced);
-  } else {
-    EXPECT_THAT(cluster_->check_redundancy().problems, Contains(HasSubstr("rolled back")));
-  }
-  write = {};
+  ASSERT_TRUE(completes_within(write, 30s));
+  EXPECT_EQ(write.get_value().get_code(), ErrorCode::kFenced);
   EXPECT_EQ(take_new_lease().get_code(), ErrorCode::kRefused);
+}
+
+TEST_F(AbandonedDriveTest, HolderWaitsForDrivesThatWereRolledBackAfterAnAbandonment) {
+  start_and_overwrite();
+  abandon_nodes(node_names_);
+  get_simulator().run_for(10s);
+  write_blocks({0, kBlockCount}, 7);
+  exchange_drives(old_images_);
+  Future<Status> write = start_write({0, 1}, 8);
+  ASSERT_FALSE(completes_within(write, 30s));
+  EXPECT_THAT(cluster_->check_redundancy().problems, Contains(HasSubstr("rolled back")));
+  abandon_nodes(node_names_, /*is_accepted=*/false);
+  ASSERT_FALSE(completes_within(write, 30s));
+  abandon_nodes(node_names_);
+  ASSERT_TRUE(completes_within(write, 30s));
+  EXPECT_EQ(write.get_value().get_code(), ErrorCode::kFenced);
 }
 
 TEST_F(AbandonedDriveTest, SecondLossAlsoRefusesAVolumeThatFollowedTheFirst) {
