@@ -159,6 +159,21 @@ std::optional<FrameHeader> decode_page_header(const Buffer& page, FrameAddress a
                      header.payload_checksum.value()};
 }
 
+Buffer encode_erased_page() {
+  Buffer page = Buffer::allocate_zeroed(kBlockSize);
+  const EncodedPageHeader header{.sequence = LittleUint64(1)};
+  std::memcpy(page.get_mutable_bytes().data(), &header, sizeof(header));
+  return page;
+}
+
+bool is_log_page(const Buffer& page) {
+  constexpr std::uint64_t kSequenceLimit = std::uint64_t{1} << 48;
+  std::span<const std::byte> input = page.get_bytes();
+  EncodedPageHeader header{};
+  return read_object(input, header) && header.payload_bytes.value() <= kMaxFramePayloadBytes &&
+         header.sequence.value() > 0 && header.sequence.value() < kSequenceLimit;
+}
+
 std::optional<FrameHeader> find_frame_header(FramePages pages, FrameAddress address,
                                              std::uint64_t sequence) {
   for (std::size_t index = 0; index < std::min<std::size_t>(pages.size(), 2); ++index) {

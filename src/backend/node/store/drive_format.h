@@ -77,6 +77,11 @@ std::optional<FrameHeader> decode_page_header(const Buffer& page, FrameAddress a
 std::optional<FrameHeader> find_frame_header(FramePages pages, FrameAddress address,
                                              std::uint64_t sequence);
 
+// Replaces an obsolete page of the log. It is valid in no generation.
+Buffer encode_erased_page();
+// True for an erased page, and for a page of a frame of any generation.
+bool is_log_page(const Buffer& page);
+
 struct DecodedFrame {
   std::string payload;
   std::optional<std::uint64_t> invalid_page;  // The index of a page that should be rewritten.

@@ -34,6 +34,35 @@ TEST(LatentDamageTest, LongGapInTheLogFailsTheDrive) {
               testing::HasSubstr("has lost the frame"));
 }
 
+TEST(LatentDamageTest, RewriteErasesADeletedRecordAlthoughACrashInterruptedTheFirst) {
+  const std::string secret = "wrapped key";
+  const auto has_secret = [&secret](const auto& block) {
+    return !std::ranges::search(block.second.get_bytes(), std::as_bytes(std::span(secret))).empty();
+  };
+  for (Duration delay = 0ms; delay < 100ms; delay = 2 * delay + 100us) {
+    StoreFixture drive(kGiB);
+    ASSERT_TRUE(drive.restart_store().is_ok());
+    // It fills both halves.
+    for (int index = 0; index < 700; ++index) {
+      ASSERT_TRUE(drive.wait_for(drive.store->write_records({{"root", secret}})).is_ok());
+    }
+    ASSERT_TRUE(drive.wait_for(drive.store->write_records({{"root", std::nullopt}})).is_ok());
+    std::uint64_t unit_count = 0;
+    for (const Duration duration : {delay, Duration(10s)}) {
+      drive.store->request_metadata_rewrite();
+      for (int step = 0; step < 4; ++step) {
+        drive.simulator.run_for(duration / 4);
+        ASSERT_EQ(drive.write_unit(unit_count++, 1), ErrorCode::kOk);
+      }
+      ASSERT_TRUE(drive.restart_store().is_ok());
+    }
+    EXPECT_EQ(std::ranges::count_if(drive.device.take_snapshot(), has_secret), 0);
+    for (std::uint64_t counter = 0; counter < unit_count; ++counter) {
+      EXPECT_EQ(drive.verify_unit(counter, 1), ErrorCode::kOk);
+    }
+  }
+}
+
 TEST(LatentDamageTest, ScrubReachesEveryUnitAlthoughRestartsInterruptEachPass) {
   constexpr std::uint64_t kUnitCount = 20;
   StoreFixture drive;

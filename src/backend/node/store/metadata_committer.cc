@@ -120,7 +120,8 @@ void MetadataCommitter::start_rounds() {
 
 bool MetadataCommitter::has_work() const {
   return !queue_.empty() ||
-         (failure_.is_ok() && (is_rewrite_requested_ || !log_.is_generation_published()));
+         (failure_.is_ok() &&
+          (is_rewrite_requested_ || !log_.is_generation_published() || log_.is_erasing()));
 }
 
 bool MetadataCommitter::needs_checkpoint(std::uint64_t update_bytes) const {
@@ -149,7 +150,10 @@ Future<> MetadataCommitter::run_rounds() {
     }
     if (failure_.is_ok()) {
       round_start_time_ = loop_.get_time();
-      const Status status = co_await write_round(std::move(operations));
+      const bool erases = update_count == 0 && !is_rewrite_requested_ &&
+                          log_.is_generation_published() && log_.is_erasing();
+      Future<Status> round = erases ? log_.erase_next_slice() : write_round(std::move(operations));
+      const Status status = co_await round;
       if (!status.is_ok()) {
         fail_drive(status);
       }
@@ -170,6 +174,7 @@ Future<Status> MetadataCommitter::write_round(std::string operations) {
   Status status;
   if (log_.is_generation_published() && needs_checkpoint(operations.size())) {
     if (std::exchange(is_rewrite_requested_, false)) {
+      log_.start_erasure();
       status = co_await log_.write_layout();
       CO_RETURN_IF_ERROR(status);
     }

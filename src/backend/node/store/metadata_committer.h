@@ -44,7 +44,7 @@ class MetadataCommitter {
   // Commits up to get_max_update_bytes() atomically and in call order. Destroying the Future does
   // not cancel it.
   Future<Status> commit_operations(std::string operations);
-  // Rewrites all metadata soon, which repairs its latent errors.
+  // Rewrites all metadata soon, which repairs its latent errors, and then erases its former copies.
   void request_rewrite();
   // Fails every later commit.
   void fail_drive(const Status& cause);

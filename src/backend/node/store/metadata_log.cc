@@ -19,6 +19,7 @@ constexpr std::uint64_t kMaxReadPageCount = 1024;
 // is as far as a generation of the preceding state extends.
 constexpr std::uint64_t kLookaheadPageCount = 5 * kMiB / kBlockSize;
 constexpr std::uint64_t kLayoutSequence = 1;
+constexpr std::uint64_t kErasureSlicePageCount = 32;
 
 // Appends each page of `extents` to `pages`.
 Future<Status> read_frame_pages(Device& device, Extents extents, std::vector<Buffer>& pages) {
@@ -299,6 +300,43 @@ Future<Status> MetadataLog::publish_generation() {
   superblock_.generation = generation_;
   superblock_.first_sequence = first_sequence_;
   return write_superblocks();
+}
+
+// Generations start at the beginning of their half, so the first slice without a log page ends it.
+// Erased pages count as such, and thus hide nothing after an interrupted erasure.
+Future<Status> MetadataLog::erase_next_slice() {
+  CHECK(is_generation_published());
+  const std::uint64_t half = *erasure_position_ / half_page_count_;
+  const std::uint64_t first_page =
+      std::max(*erasure_position_ % half_page_count_, half == generation_ % 2 ? position_ : 0);
+  const BlockRange slice{first_page,
+                         std::min(kErasureSlicePageCount, half_page_count_ - first_page)};
+  const Buffer erased_page = encode_erased_page();
+  const auto is_obsolete = [&erased_page](const Buffer& page) {
+    return is_log_page(page) && !std::ranges::equal(page.get_bytes(), erased_page.get_bytes());
+  };
+  bool has_log_page = false;
+  const Extents extents = slice.count > 0 ? get_half_extents(half, slice) : Extents();
+  for (const BlockRange& extent : extents) {
+    std::vector<Buffer> pages;
+    Future<Status> read = read_frame_pages(device_, Extents(1, extent), pages);
+    // Nothing needs these pages, so neither their errors nor a full file system fail the drive.
+    Status status = co_await read;
+    has_log_page |= std::ranges::any_of(pages, is_log_page);
+    // Later pages may be holes of a sparse file.
+    const auto last = std::find_if(pages.rbegin(), pages.rend(), is_obsolete);
+    if (last != pages.rend()) {
+      const BufferList erased(static_cast<std::size_t>(pages.rend() - last), erased_page);
+      status =
+          co_await device_.try_synced_write(extent.first * kBlockSize, concatenate_buffers(erased));
+      CO_RETURN_IF_ERROR(status.get_code() == ErrorCode::kNoSpace ? Status() : status);
+    }
+  }
+  erasure_position_ = half * half_page_count_ + (has_log_page ? slice.get_end() : half_page_count_);
+  if (*erasure_position_ == 2 * half_page_count_) {
+    erasure_position_.reset();
+  }
+  co_return Status();
 }
 
 // One at a time, so that a crash leaves a valid copy.

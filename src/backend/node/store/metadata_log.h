@@ -54,6 +54,12 @@ class MetadataLog {
   Future<Status> write_layout();
   Future<Status> write_superblocks();
 
+  // The pages of earlier generations hold deleted records, such as the wrapped keys in roots. An
+  // erasure overwrites them slice by slice, which requires is_generation_published().
+  void start_erasure() { erasure_position_ = 0; }
+  bool is_erasing() const { return erasure_position_.has_value(); }
+  Future<Status> erase_next_slice();
+
  private:
   class PageReader;
 
@@ -72,6 +78,7 @@ class MetadataLog {
   std::uint64_t first_sequence_;  // Of generation_.
   std::uint64_t next_sequence_;
   std::uint64_t position_ = 0;
+  std::optional<std::uint64_t> erasure_position_;  // In both halves.
 };
 
 }  // namespace twinblk::stripe

@@ -52,6 +52,7 @@ TEST_F(AccessLimitsTest, DrivesKeepNoWrappedKeyOfADeletedVolume) {
   ASSERT_FALSE(wrapped_key.empty());
   delete_volume("source");
   expect_nothing_leaked();
+  simulator.run_for(options.scrub_interval);
   const auto has_key = [&wrapped_key](const auto& block) {
     return !std::ranges::search(block.second.get_bytes(), std::as_bytes(std::span(wrapped_key)))
                 .empty();
@@ -62,7 +63,7 @@ TEST_F(AccessLimitsTest, DrivesKeepNoWrappedKeyOfADeletedVolume) {
       drive_count += std::ranges::any_of(device->take_snapshot(), has_key) ? 1 : 0;
     }
   }
-  expect_at_most("drive_count", drive_count, 0, ExpectedFailure{.regression_limit = 3});
+  EXPECT_EQ(drive_count, 0);
 }
 
 }  // namespace
