@@ -1,10 +1,42 @@
 #include "host/frontend/connection_group.h"
 
 #include <sys/epoll.h>
+#include <sys/socket.h>
+#include <unistd.h>
 
 namespace twinblk {
+namespace {
+
+// Returns nothing for root and this process's user, who can read its memory anyway.
+std::optional<uid_t> find_unprivileged_peer(int socket) {
+  ucred credentials{};
+  socklen_t size_bytes = sizeof(credentials);
+  if (getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &credentials, &size_bytes) != 0 ||
+      credentials.uid == 0 || credentials.uid == geteuid()) {
+    return std::nullopt;
+  }
+  return credentials.uid;
+}
+
+}  // namespace
+
+Status ConnectionGroup::admit_peer(int socket) {
+  const std::optional<uid_t> user_id = find_unprivileged_peer(socket);
+  if (!user_id || user_id == last_user_id_) {
+    return {};
+  }
+  detect_hangups();
+  if (open_connections_.empty()) {
+    return {};
+  }
+  return make_error(ErrorCode::kPermissionDenied,
+                    "user_id={} may not connect while another user has the volume open", *user_id);
+}
 
 void ConnectionGroup::add_connection(Connection& connection, int socket) {
+  if (const std::optional<uid_t> user_id = find_unprivileged_peer(socket)) {
+    last_user_id_ = user_id;
+  }
   if (socket >= 0 && !epoll_.is_valid()) {
     epoll_ = FileDescriptor(epoll_create1(EPOLL_CLOEXEC));
   }

@@ -1,5 +1,9 @@
 #pragma once
 
+#include <sys/types.h>
+
+#include <optional>
+
 #include "base/future.h"
 #include "base/synchronization.h"
 #include "host/frontend/block_volume.h"
@@ -28,6 +32,9 @@ class ConnectionGroup {
     ~Connection() = default;
   };
 
+  // Call it before serving a new connection. While the export is open, it admits only root, this
+  // process's user and the other user who has connected last.
+  Status admit_peer(int socket);
   // `socket` is the connection's descriptor, or -1.
   void add_connection(Connection& connection, int socket);
   void add_closed_connection(Connection& connection);
@@ -55,6 +62,7 @@ class ConnectionGroup {
   FileDescriptor epoll_;
   bool has_unwatched_connection_ = false;
   bool has_started_request_ = false;
+  std::optional<uid_t> last_user_id_;
   Condition progress_;
   OverwriteTracker overwrites_;
 };

@@ -2,6 +2,8 @@
 
 import grp
 import os
+import socket
+import struct
 import subprocess
 from pathlib import Path
 
@@ -23,8 +25,20 @@ def read_as_other_user(path: Path, group_id: int) -> bytes:
         capture_output=True, timeout=60, check=False).stdout
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="changing the user needs root")
-def test_second_user_cannot_read_a_volume_that_another_has_open(cluster: LocalCluster) -> None:
+def is_vhost_user_served(path: Path, group_id: int) -> bool:
+    """Sends VHOST_USER_GET_FEATURES as the other user."""
+    script = (f"import socket, struct; s = socket.socket(socket.AF_UNIX); s.connect({path.name!r});"
+              "s.send(struct.pack('<III', 1, 1, 0)); assert s.recv(20)")
+    return subprocess.run(
+        ["/usr/bin/python3", "-c", script], cwd=path.parent, user=OTHER_USER_ID, group=group_id,
+        extra_groups=[], capture_output=True, timeout=60, check=False).returncode == 0
+
+
+@pytest.fixture
+def socket_path(cluster: LocalCluster) -> Path:
+    """The NBD socket of a volume that begins with "data", on a host with a socket_group."""
+    if os.geteuid() != 0:
+        pytest.skip("changing the user needs root")
     cluster.kill_nodes(["host0"])
     config = cluster.directory / "host0/node.toml"
     config.write_text(config.read_text().replace(
@@ -33,10 +47,40 @@ def test_second_user_cannot_read_a_volume_that_another_has_open(cluster: LocalCl
     cluster.start_node("host0")
     cluster.wait_until_healthy()
     volume = cluster.create_volume(MIB).attach()
-    path = Path(get_socket_path(volume.nbd_uri))
     with connect_nbd(volume.nbd_uri) as guest:
         guest.pwrite(b"data", 0)
-        assert read_as_other_user(path, OTHER_GROUP_ID) == b""
-        contents = read_as_other_user(path, path.stat().st_gid)
-    with expect_known_bug("socket_group opens every volume"):
+    return Path(get_socket_path(volume.nbd_uri))
+
+
+def test_second_user_cannot_read_a_volume_that_another_has_open(socket_path: Path) -> None:
+    group_id = socket_path.stat().st_gid
+    vhost_user_path = next(socket_path.parent.glob("*.vhu"))
+    assert read_as_other_user(socket_path, OTHER_GROUP_ID) == b""
+    with connect_nbd(f"nbd+unix:///?socket={socket_path}"):
+        assert read_as_other_user(socket_path, group_id) == b""
+        assert not is_vhost_user_served(vhost_user_path, group_id)
+    with socket.socket(socket.AF_UNIX) as frontend:
+        frontend.connect(str(vhost_user_path))
+        frontend.send(struct.pack("<III", 1, 1, 0))
+        assert frontend.recv(20)
+        assert read_as_other_user(socket_path, group_id) == b""
+    assert is_vhost_user_served(vhost_user_path, group_id)
+
+    # The user who has it open may connect again, and so may root.
+    with subprocess.Popen(
+        ["/usr/bin/python3", "-m", "nbd", "-u", f"nbd+unix:///?socket={socket_path.name}",
+         "-c", "print(flush=True); input()"],
+        cwd=socket_path.parent, user=OTHER_USER_ID, group=group_id, extra_groups=[],
+        stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+    ) as holder:
+        assert holder.stdout is not None and holder.stdout.readline() == b"\n"
+        with connect_nbd(f"nbd+unix:///?socket={socket_path}") as guest:
+            assert guest.pread(4, 0) == b"data"
+            assert read_as_other_user(socket_path, group_id) == b"data"
+        holder.communicate(b"\n", timeout=60)
+
+
+def test_second_user_cannot_read_a_volume_that_nobody_has_open(socket_path: Path) -> None:
+    contents = read_as_other_user(socket_path, socket_path.stat().st_gid)
+    with expect_known_bug("socket_group opens every unused volume"):
         assert contents == b""

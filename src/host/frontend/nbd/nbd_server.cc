@@ -189,7 +189,9 @@ void Server::log_error(std::string_view action, const Status& error) {
 Future<> Server::accept_connections(std::unique_ptr<Listener> listener) {
   while (true) {
     std::unique_ptr<Stream> stream = co_await listener->accept();
-    if (connections_.size() < kMaxConnectionCount) {
+    if (const Status status = group_->admit_peer(stream->get_descriptor()); !status.is_ok()) {
+      log_error("refusing", status);
+    } else if (connections_.size() < kMaxConnectionCount) {
       tasks_.add_task(serve_connection(std::move(stream)));
     } else {
       log_error("refusing", make_error(ErrorCode::kUnavailable, "connection_count={} is the limit",

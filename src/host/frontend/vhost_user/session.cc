@@ -506,6 +506,7 @@ Result<std::unique_ptr<Socket>> open_frontend_socket(ExportState& shared, HeldCo
 }  // namespace
 
 Future<Status> serve_session(ExportState& shared, std::unique_ptr<Socket> socket) {
+  CO_RETURN_IF_ERROR(shared.group->admit_peer(socket->get_descriptor()));
   auto connection = FrontendConnection::create(socket->get_descriptor(), shared.socket_path);
   CO_RETURN_IF_ERROR(connection);
   auto held = std::make_unique<HeldConnection>(shared.loop, *std::move(connection));
