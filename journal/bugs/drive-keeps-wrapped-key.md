@@ -14,7 +14,7 @@ gigabytes of metadata for each volume.
 
 **Tests.** That one, which now waits for a scrub, and `RewriteErasesADeletedRecordAlthoughACrashInterruptedTheFirst`, which failed without the erasure.
 
-**Cost.** Twice in each `scrub_interval`, a drive reads the used part of its log and overwrites what is obsolete, 128 KiB at a time. A commit waits for at most one slice.
+**Cost.** Twice in each `scrub_interval`, a drive reads the used part of its log and overwrites what is obsolete, 128 KiB at a time. It takes 1% of the time, and a commit waits for at most one slice. With a quarter of the time, it halved the reported capacity of a saturated drive.
 
 **Open.** The key stays until that pass, and also in etcd's file, the nodes' journals and metadata backups, so only a rotation ends its use. Plaintext from
 before `volume encrypt` stays in freed space and in the read caches. No record lists the hosts that once cached or mirrored a volume, or the pages that it used.

@@ -48,6 +48,18 @@ bool is_unrelated_drive(const proto::StripeGroup& group, const DriveView& drive)
          drive.get_group_status(group).stored_bytes() == 0;
 }
 
+// The loss of a server that has members with two unit indexes counts twice, and can leave the
+// others unable to tell that they have every stripe.
+bool has_other_index_on_node(const proto::StripeGroup& group, const FleetView& view,
+                             std::uint32_t unit_index, const DriveView& drive,
+                             bool counts_only_silent) {
+  return std::ranges::any_of(group.members(), [&](const Member& member) {
+    const DriveView& other = view.get_drive(member.drive_id());
+    return member.state() == Member::OUTGOING && member.unit_index() != unit_index &&
+           other.node_index == drive.node_index && (!counts_only_silent || other.report == nullptr);
+  });
+}
+
 class UnitGroupPlanner {
  public:
   UnitGroupPlanner(const proto::StripeGroup& group, const UnitGroupEnvironment& environment)
@@ -127,10 +139,22 @@ class UnitGroupPlanner {
         return &drive;
       }
     }
-    return environment_.choose_drive(
-        view_.get_drive(replaced.drive_id()), [&](const DriveView& drive) {
-          return spread.can_add_drive(drive) && is_unrelated_drive(group, drive);
-        });
+    // The release of an outgoing member that answers, and the end of an accepted loss, can depend
+    // on this replacement.
+    const DriveView& source = view_.get_drive(replaced.drive_id());
+    const bool is_given_up = source.is_removed() || source.record.is_abandoned();
+    for (const bool is_last_resort : {false, true}) {
+      const DriveView* replacement = environment_.choose_drive(source, [&](const DriveView& drive) {
+        return spread.can_add_drive(drive) && is_unrelated_drive(group, drive) &&
+               ((is_last_resort && is_given_up) ||
+                !has_other_index_on_node(group, view_, replaced.unit_index(), drive,
+                                         is_last_resort));
+      });
+      if (replacement != nullptr || std::ranges::all_of(group.members(), is_active_member)) {
+        return replacement;
+      }
+    }
+    return nullptr;
   }
 
   // A drive stores one unit of a stripe, so it can replace a lost member only after its release.

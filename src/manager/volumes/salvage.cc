@@ -225,10 +225,16 @@ Future<Result<NamedVolume>> create_target(Operation& operation,
     *record.mutable_parent() = make_parent(source, /*snapshot_id=*/0, *size_bytes);
     const Status status = co_await add_unlisted_ancestors(operation.context, *state.root, record);
     CO_RETURN_IF_ERROR(status);
-  } else if (!list_source_keys(source, state).empty()) {
+  }
+  // A clone of an encrypted volume gets its key with those that it inherits.
+  if (const bool is_plaintext = list_source_keys(source, state).empty();
+      is_plaintext || state.needs_full_copy) {
     const Result<std::uint64_t> master_key_id = co_await select_master_key(operation);
-    CO_RETURN_IF_ERROR(master_key_id);
-    record.set_master_key_id(*master_key_id);
+    // A lost master key must not prevent the salvage of a volume that never needed it.
+    if (!is_plaintext || operation.needs_other_manager) {
+      CO_RETURN_IF_ERROR(master_key_id);
+    }
+    record.set_master_key_id(master_key_id.is_ok() ? *master_key_id : 0);
   }
   const Status status = co_await assign_responsive_root_group(operation, record);
   CO_RETURN_IF_ERROR(status);

@@ -1,6 +1,7 @@
 // What the success of `key rotate`, `volume encrypt` and `volume flatten` implies.
 
 #include "simulation/backend/encryption_fixture.h"
+#include "support/checkers/targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -116,6 +117,41 @@ TEST_F(EncryptionCompletenessTest, SalvageWrapsItsKeysWithThePresentActiveKey) {
   request.set_target_name("copy");
   ASSERT_OK(get_status(run_command(&Manager::salvage_volume, request)));
   EXPECT_EQ(read_record("copy").master_key_id(), new_id);
+}
+
+// Nothing overwrites freed pages, log segments and cache slots.
+TEST_F(EncryptionCompletenessTest, DevicesKeepNoPlaintextAfterTheEncryption) {
+  create_plaintext_volume();
+  ASSERT_OK(get_status(simulator.run_until_ready(start_encryption())));
+  simulator.run_for(2 * options.scrub_interval);
+  std::ptrdiff_t block_count = 0;
+  for (SimulatedNode* node : cluster->list_nodes()) {
+    for (const std::unique_ptr<SimulatedDevice>& device : node->devices) {
+      block_count += std::ranges::count_if(device->take_snapshot(), [](const auto& block) {
+        return std::ranges::count(block.second.get_bytes(), std::byte{kMarker}) == kBlockSize;
+      });
+    }
+  }
+  expect_at_most("plaintext_block_count", static_cast<double>(block_count), 0,
+                 ExpectedFailure{.regression_limit = 1536});
+}
+
+TEST_F(EncryptionCompletenessTest, SalvagedCopyOfAPlaintextVolumeHasAKey) {
+  create_plaintext_volume();
+  const std::vector<SimulatedNode*> hosts = lose_both_copies("plain");
+  auto request = make_request<admin::v1::SalvageVolumeRequest>("plain");
+  request.set_target_name("copy");
+  ASSERT_OK(get_status(run_command(&Manager::salvage_volume, request)));
+  EXPECT_NE(read_record("copy").master_key_id(), 0U);
+  for (SimulatedNode* host : hosts) {
+    cluster->start_node(*host);
+  }
+  attach_volume("copy", "host2");
+  write_blocks("copy", {0, 8}, 2);
+  apply_command(&Manager::flatten_volume, "copy");
+  apply_command(&Manager::destage_volume, "copy");
+  EXPECT_THAT(list_stored_key_ids("copy"), testing::ElementsAre(testing::Ne(0)));
+  EXPECT_EQ(read_blocks("copy", {8, 248}), kMarker);
 }
 
 TEST_F(EncryptionCompletenessTest, RotationIsRefusedWhileAVolumesRecordIsUnreadable) {

@@ -22,6 +22,8 @@ constexpr std::uint64_t kLowSpaceGenerationBytes = kPreallocatedLogPageCount / 2
 constexpr Duration kMaxNormalRoundDuration = std::chrono::milliseconds(400);
 // After a round without updates, the device is idle for this many times the round's duration.
 constexpr int kIdleFactor = 3;
+// An erasure takes at most 1% of the device's time, also between updates.
+constexpr int kErasureIdleFactor = 100;
 
 }  // namespace
 
@@ -41,7 +43,8 @@ Duration MetadataCommitter::get_round_duration() const {
 }
 
 Duration MetadataCommitter::measure_latency() {
-  if (previous_round_duration_ > kMaxNormalRoundDuration && !rounds_.is_pending()) {
+  if (previous_round_duration_ > kMaxNormalRoundDuration &&
+      (!rounds_.is_pending() || (log_.is_erasing() && queue_.empty() && !round_start_time_))) {
     std::ignore = commit_operations(std::string());
   }
   return std::max(previous_round_duration_, get_round_duration());
@@ -139,6 +142,12 @@ bool MetadataCommitter::needs_checkpoint(std::uint64_t update_bytes) const {
 Future<> MetadataCommitter::run_rounds() {
   while (has_work()) {
     co_await loop_.yield();  // Collects the updates that arrive together.
+    const bool erases = queue_.empty() && !is_rewrite_requested_ &&
+                        log_.is_generation_published() && log_.is_erasing();
+    if (erases && loop_.get_time() < erasure_time_) {
+      co_await wait_at_most(loop_, erasure_time_ - loop_.get_time(), update_queued_.wait());
+      continue;
+    }
     std::string operations;
     std::size_t update_count = 0;
     for (const Update& update : queue_) {
@@ -150,8 +159,6 @@ Future<> MetadataCommitter::run_rounds() {
     }
     if (failure_.is_ok()) {
       round_start_time_ = loop_.get_time();
-      const bool erases = update_count == 0 && !is_rewrite_requested_ &&
-                          log_.is_generation_published() && log_.is_erasing();
       Future<Status> round = erases ? log_.erase_next_slice() : write_round(std::move(operations));
       const Status status = co_await round;
       if (!status.is_ok()) {
@@ -160,6 +167,9 @@ Future<> MetadataCommitter::run_rounds() {
     }
     previous_round_duration_ = get_round_duration();
     round_start_time_.reset();
+    if (erases) {
+      erasure_time_ = loop_.get_time() + kErasureIdleFactor * previous_round_duration_;
+    }
     for (; update_count > 0; --update_count) {
       queue_.front().result.set_value(failure_);
       queue_.pop_front();

@@ -73,6 +73,7 @@ class MetadataCommitter {
   bool is_rewrite_requested_ = false;
   std::optional<TimePoint> round_start_time_;
   Duration previous_round_duration_{};
+  TimePoint erasure_time_;  // Of the next slice, at the earliest.
   Status failure_;
   Future<> rounds_;
 };
