@@ -119,7 +119,7 @@ TEST_F(EncryptionCompletenessTest, SalvageWrapsItsKeysWithThePresentActiveKey) {
   EXPECT_EQ(read_record("copy").master_key_id(), new_id);
 }
 
-// Nothing overwrites freed pages, log segments and cache slots.
+// Nothing overwrites freed log segments and cache slots.
 TEST_F(EncryptionCompletenessTest, DevicesKeepNoPlaintextAfterTheEncryption) {
   create_plaintext_volume();
   ASSERT_OK(get_status(simulator.run_until_ready(start_encryption())));
@@ -133,7 +133,7 @@ TEST_F(EncryptionCompletenessTest, DevicesKeepNoPlaintextAfterTheEncryption) {
     }
   }
   expect_at_most("plaintext_block_count", static_cast<double>(block_count), 0,
-                 ExpectedFailure{.regression_limit = 1536});
+                 ExpectedFailure{.regression_limit = 512});
 }
 
 TEST_F(EncryptionCompletenessTest, SalvagedCopyOfAPlaintextVolumeHasAKey) {
