@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <functional>
 #include <utility>
 #include <vector>
 
@@ -22,6 +23,7 @@
 #include "manager/nodes/node_commands.h"
 #include "manager/nodes/revocation_commands.h"
 #include "manager/nodes/storage_loss.h"
+#include "manager/nodes/waiting_data_monitor.h"
 #include "manager/placement/group_controller.h"
 #include "manager/restore/metadata_restorer.h"
 #include "manager/snapshots/snapshot_collector.h"
@@ -60,6 +62,13 @@ stripe::ClusterInventory make_inventory(const MetadataCache& cache) {
           Transaction::Comparison{kFlagVersionKey, cache.get_entry_revision(kFlagVersionKey)}};
 }
 
+stripe::ControllerOptions make_controller_options(stripe::ControllerOptions options,
+                                                  WaitingDataMonitor& monitor) {
+  options.estimate_waiting_bytes =
+      std::bind_front(&WaitingDataMonitor::estimate_waiting_bytes, &monitor);
+  return options;
+}
+
 class ActiveManager final : public Manager {
  public:
   ActiveManager(EventLoop& loop, Network& network, MetadataStore& store,
@@ -70,9 +79,11 @@ class ActiveManager final : public Manager {
         restorer_(context_, options.revocations),
         own_client_(loop, context_.rpc_client, {{options.node_name, options.advertised_address}}),
         rpc_server_(std::in_place, loop),
+        waiting_data_(context_),
         placement_(stripe::start_group_controller(
             context_.loop, context_.store, context_.rpc_client, *rpc_server_,
-            [this] { return make_inventory(context_.cache); }, options.placement)),
+            [this] { return make_inventory(context_.cache); },
+            make_controller_options(options.placement, waiting_data_))),
         services_{context_, *placement_, options.get_unix_time_ms},
         has_stored_revocations_(options.revocations->has_record()) {
     context_.cache.set_revocation_observer(
@@ -353,6 +364,7 @@ class ActiveManager final : public Manager {
   // Commands reach the storage nodes as a host does.
   ManagerClient own_client_;
   std::optional<RpcServer> rpc_server_;
+  WaitingDataMonitor waiting_data_;
   std::unique_ptr<stripe::GroupController> placement_;
   std::optional<VolumeRoots> volume_roots_;
   AdminServices services_;

@@ -40,6 +40,9 @@ class ManagerClient {
     return call_with_failover<Response, Request>(request, timeout);
   }
 
+  // For a caller whose answer lacks what another manager may know.
+  void select_next_manager() { current_index_ = (current_index_ + 1) % managers_.size(); }
+
   // Requires a journal.
   NodeJournal& get_journal() const { return *journal_; }
 

@@ -381,6 +381,7 @@ void LeaseSession::fill_report(proto::VolumeReport& report) const {
   }
   const auto throttling = destager_ ? destager_->get_pacer().get_throttling() : std::nullopt;
   if (destager_ && destager_->get_pacer().is_latency_bound() &&
+      report.delivered_iops() < scope_.metadata.get_rate().paid_iops &&
       !(throttling && throttling->has_transit_queue)) {
     report.add_throttle_reasons("backend_latency");
   }

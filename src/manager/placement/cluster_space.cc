@@ -89,7 +89,8 @@ bool can_hold_recoded_data(const FleetView& view, ErasureCode current, ErasureCo
 }
 
 void SpaceTracker::update_space(const GroupTable& table, const FleetView& view,
-                                std::size_t host_count, std::size_t volume_count) {
+                                std::size_t host_count, std::size_t volume_count,
+                                std::uint64_t waiting_bytes) {
   std::erase_if(drives_,
                 [&](const auto& entry) { return !view.contains_drive(to_integer(entry.first)); });
   proto::ClusterSpace space;
@@ -126,6 +127,7 @@ void SpaceTracker::update_space(const GroupTable& table, const FleetView& view,
   volume_count = std::max<std::size_t>(volume_count, 1);
   const auto capacity_bytes = static_cast<double>(replicated.capacity_bytes);
   space.set_margin_bytes(
+      waiting_bytes +
       static_cast<std::uint64_t>(kMarginFraction * capacity_bytes +
                                  std::min(kMarginBytesPerVolume * static_cast<double>(volume_count),
                                           kMaxVolumeMarginFraction * capacity_bytes)));
@@ -137,6 +139,10 @@ void SpaceTracker::update_space(const GroupTable& table, const FleetView& view,
   space.set_host_share_bytes(std::min(
       space.host_share_bytes(), static_cast<std::uint64_t>(space.host_fraction() * safe_bytes)));
   space_ = std::move(space);
+}
+
+bool SpaceTracker::is_space_scarce() const {
+  return space_ && space_->garbage_allowance() < kMaxGarbageAllowance;
 }
 
 std::uint64_t SpaceTracker::compute_group_bytes(

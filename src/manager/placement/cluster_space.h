@@ -14,15 +14,20 @@ namespace twinblk::stripe {
 class SpaceTracker {
  public:
   // Keeps the previous result if this manager has never reached a drive that is not suspended, or
-  // if there is no group.
+  // if there is no group. The shares leave space for `waiting_bytes` of admitted data.
   void update_space(const GroupTable& table, const FleetView& view, std::size_t host_count,
-                    std::size_t volume_count);
+                    std::size_t volume_count, std::uint64_t waiting_bytes = 0);
   // For a drive that the polls do not reach. It counts from the next update on.
   void record_drive(const proto::DriveStatus& status) {
     drives_[DriveId{status.id()}] = {status.available_bytes(), status.allocated_bytes()};
   }
 
+  // For a manager that reaches no drive. Hosts then ask another one instead of trusting old values.
+  void forget_space() { space_.reset(); }
+
   const std::optional<proto::ClusterSpace>& get_space() const { return space_; }
+  // True once the cluster is so full that the garbage allowance falls.
+  bool is_space_scarce() const;
 
  private:
   struct DriveSpace {

@@ -268,6 +268,7 @@ Future<Result<bool>> ControlLoop::run_round() {
   co_await poll_with_witnesses(list_servers(inventory.storage_nodes, table));
   // A manager that reaches no server is probably cut off itself.
   if (std::ranges::none_of(polls_, [](const ServerPoll& server) { return server.error.is_ok(); })) {
+    space_.forget_space();
     co_return false;
   }
   FleetView view(table, polls_, /*includes_new_drives=*/false);
@@ -278,7 +279,10 @@ Future<Result<bool>> ControlLoop::run_round() {
   TableChanges changes{.usual_code = choose_usual_code(view)};
   if (loop_.get_time() >= next_space_time_) {
     next_space_time_ = loop_.get_time() + kSpaceDelayPerDrive * std::ssize(view.get_drives());
-    space_.update_space(table, view, inventory.host_count, inventory.volume_count);
+    const std::uint64_t waiting_bytes =
+        options_.estimate_waiting_bytes ? options_.estimate_waiting_bytes(space_.is_space_scarce())
+                                        : 0;
+    space_.update_space(table, view, inventory.host_count, inventory.volume_count, waiting_bytes);
   }
   CO_RETURN_IF_ERROR(store_.check_revision(revision));
   add_drive_changes(table, view, changes);

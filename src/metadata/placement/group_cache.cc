@@ -232,6 +232,10 @@ class PolledGroupCache final : public GroupCache {
       update.clear_header();
       update.MergeFrom(*page);
       if (page->page_version() == 0) {
+        // That manager may reach no storage node.
+        if (!server && !update.has_space() && space_.needs_report() && count_drives() > 0) {
+          manager_client_.select_next_manager();
+        }
         if (server && prefers_managers_ && update.header().version() > table_.get_version()) {
           Status status = co_await current_read_.request_read();
           if (status.is_ok()) {

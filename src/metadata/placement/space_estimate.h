@@ -21,6 +21,8 @@ class SpaceEstimate {
   bool record_observation(DriveId drive_id, std::uint64_t available_bytes, TimePoint now);
 
   ClusterSpace get_space() const { return space_; }
+  // True if no manager has reported the space, or only a report can admit writes again.
+  bool needs_report() const { return table_ == nullptr || space_.host_share_bytes == 0; }
   std::optional<std::uint64_t> find_reported_bytes(DriveId drive_id) const;
 
  private:

@@ -3,6 +3,7 @@
 #include "backend/client/stripe_client.h"
 #include "metadata/placement/group_cache.h"
 #include "support/checkers/targets/target_check.h"
+#include "support/cluster/load_scenario.h"
 #include "support/cluster/scripted_fixture.h"
 #include "support/faults/fault_injector.h"
 
@@ -295,6 +296,24 @@ TEST_F(FullBackendTest, ManagerThatCannotReachADriveLearnsItsFreedSpace) {
   ASSERT_OK(run_operation(std::move(held_write)));
 }
 
+class CutOffManagerTest : public FullBackendTest,
+                          public testing::WithParamInterface<const char*> {};
+
+TEST_P(CutOffManagerTest, HostLearnsTheFreedSpaceFromAnotherManager) {
+  options.manager_count = 2;
+  start_cluster();
+  Future<Status> held_write = write_until_held();
+  for (const SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+    cluster->get_fabric().set_partitioned(GetParam(), node->name, true);
+  }
+  simulator->run_for(5s);
+  ASSERT_OK(run_operation(get_guest(*owner).discard_blocks({0, end_block / 2})));
+  ASSERT_OK(run_operation(std::move(held_write)));
+}
+
+// The host polls one of them.
+INSTANTIATE_TEST_SUITE_P(Managers, CutOffManagerTest, testing::Values("manager0", "manager1"));
+
 TEST_F(FullBackendTest, VolumeWithHeldWritesCanBeDeleted) {
   start_cluster();
   const Future<Status> held_write = write_until_held();
@@ -305,6 +324,33 @@ TEST_F(FullBackendTest, VolumeWithHeldWritesCanBeDeleted) {
   ASSERT_OK(run_operation(destage_volume()));
   ASSERT_OK(wait_for_full_health());
   EXPECT_THAT(get_status().warnings(), IsEmpty());
+}
+
+TEST(WaitingDataTest, OtherVolumesLeaveSpaceForAHostThatCannotDestage) {
+  spdlog::set_level(spdlog::level::off);
+  LoadScenario scenario(get_test_seed(), {.storage_count = 3,
+                                          .cache_size_bytes = 128 * kMiB,
+                                          .storage_size_bytes = 128 * kMiB,
+                                          .destage_delay = 200ms});
+  SimulatedCluster& cluster = scenario.get_cluster();
+  const auto start_writes = [](LoadedVolume& volume, std::uint64_t requests_per_second) {
+    volume.choose_offset = [offset = std::uint64_t{0}]() mutable { return offset += 256 * kKiB; };
+    volume.load = {256 * kKiB, /*write_fraction=*/1, /*queue_depth=*/1, requests_per_second};
+  };
+  LoadedVolume& waiting = scenario.add_volume("host0", kGiB, 1000, /*fill_bytes=*/0);
+  LoadedVolume& filler = scenario.add_volume("host1", kGiB, 1000, /*fill_bytes=*/0);
+  cluster.set_units_reachable(cluster.get_node("host0"), false);
+  start_writes(waiting, 40);
+  scenario.run_for(1s);
+  waiting.load = {};
+  ASSERT_GT(waiting.completions.size(), 30U);
+  start_writes(filler, 40);
+  scenario.run_for(20s);
+  ASSERT_OK(scenario.get_simulator().run_until_ready(cluster.wait_for_health("critical", 1s)));
+
+  cluster.set_units_reachable(cluster.get_node("host0"), true);
+  scenario.run_for(5s);
+  EXPECT_EQ(scenario.get_simulator().run_until_ready(cluster.get_status())->dirty_bytes(), 0U);
 }
 
 class FullBackendFaultTest : public testing::TestWithParam<std::uint64_t> {};
