@@ -21,6 +21,25 @@ Future<Result<std::vector<BlockData>>> read_records(WriteLog& log, std::vector<R
   co_return co_await log.read_records(std::move(keys));
 }
 
+// Each copy may be damaged in other blocks of a record, so a range that fails on both is divided.
+template <typename Read>
+Future<Result<BlockData>> read_in_parts(BlockRange range, Read read_range) {
+  Result<BlockData> data = co_await read_range(range);
+  const ErrorCode code = data.get_status().get_code();
+  if (range.count == 1 || (code != ErrorCode::kCorruption && code != ErrorCode::kIoError)) {
+    co_return std::move(data);
+  }
+  const BlockRange first_half{range.first, range.count / 2};
+  const BlockRange second_half{first_half.get_end(), range.count - first_half.count};
+  data = co_await read_in_parts(first_half, read_range);
+  CO_RETURN_IF_ERROR(data);
+  const Result<BlockData> rest = co_await read_in_parts(second_half, read_range);
+  CO_RETURN_IF_ERROR(rest);
+  data->bytes = concatenate_buffers(BufferList{data->bytes, rest->bytes});
+  data->checksums.insert(data->checksums.end(), rest->checksums.begin(), rest->checksums.end());
+  co_return std::move(data);
+}
+
 }  // namespace
 
 void LogReader::record_failure(const std::string& host) {
@@ -164,7 +183,9 @@ Future<Result<std::vector<RecordHeader>>> LogReader::list_records(SequenceRange 
 }
 
 Future<Result<BlockData>> LogReader::read_blocks(Sequence sequence, BlockRange range) {
-  return read_blocks(sequence, range, CopyCallKind::kGuestRead);
+  return read_in_parts(range, [this, sequence](BlockRange part) {
+    return read_blocks(sequence, part, CopyCallKind::kGuestRead);
+  });
 }
 
 Future<Result<BlockData>> LogReader::read_blocks(Sequence sequence, BlockRange range,
@@ -233,7 +254,10 @@ Future<Status> LogReader::copy_range(Epoch epoch, SequenceRange range, const std
 Future<Status> LogReader::copy_record(RecordKey key, RecordHeader header, const std::string& host) {
   Record record{key, header};
   if (!header.is_zero) {
-    Result<BlockData> data = co_await read_blocks_in_background(key.sequence, header.range);
+    Future<Result<BlockData>> read = read_in_parts(header.range, [this, key](BlockRange part) {
+      return read_blocks_in_background(key.sequence, part);
+    });
+    Result<BlockData> data = co_await read;
     CO_RETURN_IF_ERROR(data);
     record.data = std::move(*data);
     record.header.key_id = record.data.key_id;

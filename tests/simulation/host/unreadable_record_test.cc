@@ -147,6 +147,33 @@ TEST_F(UnreadableRecordTest, CopiesThatAreCorruptInDifferentBlocksLoseNothing) {
   }
 }
 
+TEST_F(UnreadableRecordTest, ReadSpansBlocksThatAreCorruptOnDifferentCopies) {
+  constexpr BlockRange kRange{0, 32};
+  start_cluster();
+  set_units_reachable_from_hosts(false);
+  ASSERT_OK(run_operation(get_guest(*owner).write_blocks(kRange, kMarkedValue)));
+  corrupt_marked_page(*owner, 3);
+  corrupt_marked_page(*mirror, 4);
+  const Result<int> value = run_operation(get_guest(*owner).read_blocks(kRange));
+  ASSERT_OK(value.get_status());
+  EXPECT_EQ(*value, kMarkedValue);
+}
+
+TEST_F(UnreadableRecordTest, RecordThatIsCorruptInDifferentBlocksRegainsTwoIntactCopies) {
+  constexpr BlockRange kRange{0, 32};
+  start_cluster();
+  set_units_reachable_from_hosts(false);
+  ASSERT_OK(run_operation(get_guest(*owner).write_blocks(kRange, kMarkedValue)));
+  corrupt_marked_page(*owner, 3);
+  corrupt_marked_page(*mirror, 4);
+  std::ignore = run_operation(get_guest(*owner).read_blocks(kRange));
+  simulator->run_for(60s);
+  cluster->crash_node(*mirror, CrashMode::kProcessKill);
+  const Result<int> value = run_operation(get_guest(*owner).read_blocks(kRange));
+  ASSERT_OK(value.get_status());
+  EXPECT_EQ(*value, kMarkedValue);
+}
+
 TEST_F(UnreadableRecordTest, SmallRecordThatIsCorruptInDifferentBlocksLosesNothing) {
   start_cluster();
   ASSERT_OK(run_operation(get_guest(*owner).write_blocks({0, 2}, kMarkedValue)));
