@@ -5,6 +5,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "manager/snapshots/snapshot_commands.h"
 #include "manager/snapshots/snapshot_records.h"
@@ -28,6 +29,7 @@ constexpr std::size_t kMaxConcurrentRunCount = 32;
 constexpr Duration kPollInterval = std::chrono::milliseconds(500);
 constexpr Duration kSliceInterval = std::chrono::milliseconds(20);
 constexpr Duration kRunTimeout = std::chrono::seconds(15);
+constexpr Duration kDestageTimeout = std::chrono::seconds(2);
 constexpr std::time_t kRetryDelaySeconds = 30;
 
 std::string make_schedule_key(std::uint64_t volume_id, std::string_view name) {
@@ -111,6 +113,42 @@ bool is_name_premature(const std::string& due_name, const std::vector<std::strin
          std::ranges::includes(state.future_names, later_names);
 }
 
+Future<Status> destage_snapshot(AdminServices& services, proto::SnapshotRecord snapshot) {
+  Operation operation(services);
+  while (true) {
+    Status status = co_await wait_until_destaged(operation, snapshot);
+    if (status.is_ok()) {
+      co_return status;
+    }
+    status = co_await operation.wait_before_retry(status);
+    CO_RETURN_IF_ERROR(status);
+  }
+}
+
+// True if one of `names` after the first is in the root, and so outlasts a loss of the write log.
+Future<bool> wait_for_destaged_successor(AdminServices& services, std::uint64_t volume_id,
+                                         std::vector<std::string> names) {
+  const MetadataCache& cache = services.context.cache;
+  for (const std::string& name : names | std::views::drop(1)) {
+    const proto::VolumeRecord* volume = cache.find_volume(volume_id);
+    const auto snapshot =
+        parse_record<proto::SnapshotRecord>(cache.get_entry(make_snapshot_key(volume_id, name)));
+    if (volume == nullptr || !snapshot.is_ok() || snapshot->id() == 0) {
+      continue;
+    }
+    if (snapshot->sequence() <= volume->trim_sequence()) {
+      co_return true;
+    }
+    Future<Status> destage = limit_duration(services.context.loop, kDestageTimeout,
+                                            destage_snapshot(services, *snapshot));
+    const Status status = co_await destage;
+    if (status.get_code() != ErrorCode::kNotFound) {
+      co_return status.is_ok();
+    }
+  }
+  co_return false;
+}
+
 // Creates or deletes one snapshot. Returns false if neither is due.
 Future<Result<bool>> run_step(Operation& operation, const Schedule& schedule,
                               ScheduleState& state) {
@@ -143,9 +181,20 @@ Future<Result<bool>> run_step(Operation& operation, const Schedule& schedule,
       std::ranges::upper_bound(names, make_scheduled_name(schedule, now)), names.end());
   names.resize(names.size() - future_names.size());
   // Deletions come first, since a creation may fail or outlast the interval.
-  if (names.size() <= schedule.keep_count()) {
+  bool should_delete = names.size() > schedule.keep_count();
+  const std::string volume_name = volume->name();
+  if (should_delete) {
+    should_delete = co_await wait_for_destaged_successor(operation.services, volume->id(), names);
+    if (context.cache.get_entry_revision(key) != schedule.revision()) {
+      co_return false;
+    }
+    if (!should_delete) {
+      state.next_time = std::min(state.next_time, now + kRetryDelaySeconds);
+    }
+  }
+  if (!should_delete) {
     if (now < due_time) {
-      state.next_time = due_time;
+      state.next_time = std::min(state.next_time, due_time);
       co_return false;
     }
     if (!names.empty() && names.back() >= due_name) {
@@ -153,7 +202,7 @@ Future<Result<bool>> run_step(Operation& operation, const Schedule& schedule,
       co_return false;
     }
     api::CreateSnapshotsRequest request;
-    request.add_names(volume->name() + "@" + due_name);
+    request.add_names(volume_name + "@" + due_name);
     *request.mutable_binding() = binding;
     const auto created =
         co_await run_operation(operation.services, try_create_snapshots, request, kRunTimeout);
@@ -161,7 +210,7 @@ Future<Result<bool>> run_step(Operation& operation, const Schedule& schedule,
     co_return true;
   }
   api::DeleteSnapshotRequest request;
-  request.set_name(volume->name() + "@" + names.front());
+  request.set_name(volume_name + "@" + names.front());
   bind_snapshot(context.cache, make_binding_request(request), binding);
   *request.mutable_binding() = binding;
   const auto deleted =

@@ -1,0 +1,71 @@
+// The managers' wall clock stays at the start of 1970.
+
+#include <gmock/gmock.h>
+
+#include "support/cluster/scripted_fixture.h"
+
+namespace twinblk {
+namespace {
+
+namespace api = admin::v1;
+using testing::Contains;
+using testing::ElementsAre;
+
+class ScheduleRetentionTest : public ScriptedFixture {
+ protected:
+  void write_and_create_snapshot(int value) {
+    ASSERT_OK(write_block(*owner, 0, value));
+    api::CreateSnapshotsRequest request;
+    request.add_names(fmt::format("{}@auto-1969010{}T000000Z", kVolumeName, value));
+    ASSERT_OK(
+        get_status(run_operation(cluster->call_manager(&Manager::create_snapshots, request, 20s))));
+  }
+
+  // Each call starts a run.
+  void run_schedule() {
+    api::SetSnapshotScheduleRequest request;
+    request.mutable_schedule()->set_name(fmt::format("{}@auto", kVolumeName));
+    request.mutable_schedule()->set_interval_seconds(60);
+    request.mutable_schedule()->set_keep_count(1);
+    ASSERT_OK(get_status(
+        run_operation(cluster->call_manager(&Manager::set_snapshot_schedule, request, 20s))));
+    simulator->run_for(20s);
+  }
+
+  std::vector<std::string> list_snapshot_dates() {
+    std::vector<std::string> dates;
+    for (const KeyValue& entry : cluster->get_metadata_server().read_prefix("snapshots/").entries) {
+      dates.push_back(entry.key.substr(entry.key.size() - 16, 8));
+    }
+    return dates;
+  }
+};
+
+TEST_F(ScheduleRetentionTest, LastDestagedSnapshotIsKeptUntilALaterOneIsDestaged) {
+  start_cluster();
+  ASSERT_NO_FATAL_FAILURE(write_and_create_snapshot(1));
+  ASSERT_NO_FATAL_FAILURE(write_and_create_snapshot(2));
+  ASSERT_OK(run_operation(destage_volume()));
+  set_units_reachable_from_hosts(false);
+  ASSERT_NO_FATAL_FAILURE(write_and_create_snapshot(3));
+  ASSERT_NO_FATAL_FAILURE(run_schedule());
+  EXPECT_THAT(list_snapshot_dates(), Contains("19690102"));
+  EXPECT_THAT(list_snapshot_dates(), Contains("19700101"));
+
+  set_units_reachable_from_hosts(true);
+  ASSERT_OK(run_operation(destage_volume()));
+  ASSERT_OK(write_block(*owner, 0, 4));
+  ASSERT_NO_FATAL_FAILURE(run_schedule());
+  EXPECT_THAT(list_snapshot_dates(), ElementsAre("19700101"));
+}
+
+TEST_F(ScheduleRetentionTest, RetentionDoesNotWaitForTheDestageDelay) {
+  start_cluster();
+  ASSERT_NO_FATAL_FAILURE(write_and_create_snapshot(1));
+  ASSERT_OK(write_block(*owner, 0, 2));
+  ASSERT_NO_FATAL_FAILURE(run_schedule());
+  EXPECT_THAT(list_snapshot_dates(), ElementsAre("19700101"));
+}
+
+}  // namespace
+}  // namespace twinblk
