@@ -22,6 +22,7 @@
 #include "manager/volumes/volume_roots.h"
 #include "metadata/lease/lease_transitions.h"
 #include "metadata/lease/migration_transitions.h"
+#include "metadata/transfer.h"
 
 namespace twinblk {
 namespace {
@@ -561,6 +562,15 @@ Future<Result<admin::v1::DeleteVolumeResponse>> try_delete_volume(
     const proto::VolumeRecord& record = volume->get_record();
     CO_RETURN_IF_ERROR(require_unprotected(record, "delete"));
     CO_RETURN_IF_ERROR(require_detached(record, "delete"));
+    if (is_staging_name(record.name()) && is_unverified(record) &&
+        operation.context.store.get_history().generation.is_unverified()) {
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "the restore or import {} may have finished after the metadata backup, "
+                           "and be in use under another name. Return the nodes' former state "
+                           "directories and run `twinblk metadata restore`, or add "
+                           "--abandon-refusals if they are lost for good",
+                           record.name());
+    }
     CO_RETURN_IF_ERROR(check_attachment_generation(operation, record));
     const Status status = co_await delete_volume_record(operation, record);
     CO_RETURN_IF_ERROR(status);

@@ -108,6 +108,22 @@ class PendingTombstoneRestoreTest : public UnverifiedRestoreTest {
   void SetUp() override {}
 };
 
+using StagingVolumeRestoreTest = PendingTombstoneRestoreTest;
+
+TEST_F(StagingVolumeRestoreTest, PublishedVolumeIsNotDeletedUnderItsStagingName) {
+  const std::string staging_name = "incomplete-" + std::string(32, '0');
+  api::CloseTransferRequest closure;
+  closure.set_id(create_spare_volume(staging_name));
+  closure.set_volume_name("imported");
+  take_backups();
+  ASSERT_OK(get_status(call_manager(&Manager::close_transfer, closure)));
+  ASSERT_NO_FATAL_FAILURE(refuse_volumes({staging_name, "volume0", "volume1"}));
+  EXPECT_THAT(std::string(delete_volume(staging_name).get_message()), HasSubstr("another name"));
+  mount_state_directories();
+  ASSERT_NO_FATAL_FAILURE(expect_refusals_lifted());
+  ASSERT_OK(get_status(show_volume("imported")));
+}
+
 TEST_F(PendingTombstoneRestoreTest, LiftCommitsTheTombstoneOfAnInterruptedDeletion) {
   const std::uint64_t volume_id = create_spare_volume("deleted");
   SimulatedMetadataServer& etcd = cluster.get_metadata_server();
