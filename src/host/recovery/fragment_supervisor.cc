@@ -20,12 +20,25 @@ constexpr Duration kRetryInterval = milliseconds(50);
 constexpr Duration kMaxRetryInterval = milliseconds(400);
 constexpr Duration kShortFragmentLifetime = seconds(2);
 constexpr unsigned kMaxBackoffExponent = 4;
+// For fragments that are sealed before their first commit, although no copy has an error.
+constexpr unsigned kMaxUncommittedBackoffExponent = 8;
 constexpr Duration kFailureMemory = seconds(10);
 // How long a fragment stays on two other hosts before this host's device is tried again. Most
 // stalls are brief, but each attempt on a device that is still slow delays writes by kStallTimeout.
 constexpr Duration kMinLocalRetryInterval = seconds(2);
 constexpr Duration kMaxLocalRetryInterval = seconds(30);
 constexpr Duration kDrainSearchInterval = seconds(1);
+
+// The timeout grows while fragments keep failing early, as on an overloaded cluster.
+Duration compute_initial_stall_timeout(unsigned short_fragment_count) {
+  return kStallTimeout * (1U << (std::max(short_fragment_count, 1U) - 1));
+}
+
+// For how long a fragment has that timeout, and its failure counts as early.
+Duration compute_short_lifetime(unsigned short_fragment_count) {
+  return std::max<Duration>(kShortFragmentLifetime * (1 + short_fragment_count),
+                            8 * compute_initial_stall_timeout(short_fragment_count));
+}
 
 template <typename Copies>
 std::ptrdiff_t count_draining_mirrors(const CopyClient& client, const Copies& copies) {
@@ -212,7 +225,8 @@ CopySelection FragmentSupervisor::make_selection() {
 Future<Status> FragmentSupervisor::replace_fragment() {
   if (short_fragment_count_ > 1) {
     COUNT_PROBE("host.seal_backed_off");
-    co_await loop_.sleep_until(open_time_ + kRetryInterval * (1U << short_fragment_count_));
+    const unsigned exponent = std::min(short_fragment_count_, kMaxBackoffExponent);
+    co_await loop_.sleep_until(open_time_ + kRetryInterval * (1U << exponent));
   }
   const CopySelection selection = make_selection();
   Future<std::vector<proto::Copy>> selected = select_copies(scope_.copies, selection);
@@ -275,8 +289,14 @@ void FragmentSupervisor::record_failure(const std::set<std::string>& suspects) {
     failure_times_.try_emplace(host, now);
   }
   const bool is_short =
-      !problem.empty() && now - open_time_ < kShortFragmentLifetime * (1 + short_fragment_count_);
-  short_fragment_count_ = is_short ? std::min(short_fragment_count_ + 1, kMaxBackoffExponent) : 0;
+      !problem.empty() && now - open_time_ < compute_short_lifetime(short_fragment_count_);
+  // Each seal sends the records again, so none commits until the timeout exceeds the latency.
+  const proto::Fragment* open = find_open_fragment(scope_.metadata.get_record());
+  const bool is_uncommitted = open != nullptr && writer_->is_only_delayed() &&
+                              index_.get_committed_sequence() < Sequence{open->first_sequence()};
+  const unsigned max_count = is_uncommitted ? kMaxUncommittedBackoffExponent
+                                            : std::max(short_fragment_count_, kMaxBackoffExponent);
+  short_fragment_count_ = is_short ? std::min(short_fragment_count_ + 1, max_count) : 0;
 }
 
 void FragmentSupervisor::start_writer(const proto::Fragment& fragment) {
@@ -297,11 +317,8 @@ void FragmentSupervisor::start_writer(const proto::Fragment& fragment) {
   FragmentWriterOptions options{
       .get_stall_timeout =
           [this] {
-            // The timeout grows while fragments keep failing early, as on an overloaded cluster.
-            const bool is_young = loop_.get_time() - open_time_ <
-                                  kShortFragmentLifetime * (1 + short_fragment_count_);
-            return is_young && short_fragment_count_ > 1
-                       ? kStallTimeout * (1U << (short_fragment_count_ - 1))
+            return loop_.get_time() - open_time_ < compute_short_lifetime(short_fragment_count_)
+                       ? compute_initial_stall_timeout(short_fragment_count_)
                        : kStallTimeout;
           },
       .describe_demand =

@@ -59,6 +59,18 @@ TEST_P(VaryingLatencyTest, DevicesThatAllVaryAreKept) {
   EXPECT_NE(write_until_seal(10s), std::nullopt);
 }
 
+TEST_P(VaryingLatencyTest, WritesCompleteAlthoughEveryDeviceTakesSeconds) {
+  start_with_large_cache(GetParam());
+  for (SimulatedNode* host : cluster->list_nodes(NodeType::kHost)) {
+    set_device_latency(*host, 2s);
+  }
+  const Duration start_time = simulator->get_elapsed_time();
+  for (std::uint64_t block = 0; block < 12; ++block) {
+    ASSERT_OK(run_operation(get_guest(*owner).write_blocks({block, 1}, 1), 45s));
+  }
+  EXPECT_LT((simulator->get_elapsed_time() - start_time) / 1s, 120);
+}
+
 // With 2 MiB in flight, it behaves like a saturated device of 40 MB/s, which must be kept.
 TEST_F(SlowCacheDeviceTest, BusyMirrorWithConstantHighLatencyIsReplaced) {
   start_with_large_cache();
