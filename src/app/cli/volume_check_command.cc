@@ -46,8 +46,9 @@ Status check_volume(const Invocation& invocation, const CheckVolumeRequest& requ
   RETURN_IF_ERROR(print_result(invocation, value, text));
   if (!check->is_consistent()) {
     return make_error(ErrorCode::kCorruption,
-                      "volume {} is not consistent. `twinblk status` lists the drives that are "
-                      "missing; return them and check again",
+                      "volume {} is not consistent. If `twinblk status` lists missing drives, "
+                      "return them and check again. Otherwise overwrite or discard the lost "
+                      "blocks, or copy the others with `twinblk volume salvage`",
                       request.name());
   }
   return {};

@@ -209,7 +209,7 @@ Result<Buffer> TransferClient::call_host(Request request, const Buffer& payload)
     const Endpoint endpoint{(*route)->host(), (*route)->address()};
     request.mutable_selection()->set_export_instance((*route)->export_instance());
     Result<Buffer> result = threads_[call_count_++ % threads_.size()]->call_host(
-        endpoint, request, payload, session_.get_remaining_time(),
+        endpoint, request, payload, std::max(session_.get_remaining_time(), Duration::zero()),
         [&] { return is_stalled(start_time); });
     const ErrorCode code = result.get_status().get_code();
     if (code != ErrorCode::kUnavailable && code != ErrorCode::kTimeout &&

@@ -218,6 +218,27 @@ void add_dropped_drives(const GroupTable& table, const FleetView& view, Redundan
   }
 }
 
+// The replicas of a root need three racks, so no narrower code lets such a drain end.
+void add_blocked_drain(const FleetView& view, RedundancyReport& report) {
+  constexpr std::size_t kMinRackCount = 3;
+  std::set<std::string> racks;
+  for (const DriveView& drive : view.get_drives()) {
+    if (!drive.is_leaving()) {
+      racks.insert(drive.record.rack());
+    }
+  }
+  const auto blocked = std::ranges::find_if(view.get_drives(), [&](const DriveView& drive) {
+    return drive.is_leaving() && !drive.is_removed() && !racks.contains(drive.record.rack());
+  });
+  if (racks.size() < kMinRackCount && blocked != view.get_drives().end()) {
+    report.warnings.push_back(fmt::format(
+        "the drain of storage node {} drive {:016x} cannot end, because only rack_count={} would "
+        "have drives; add one in another rack, or run `twinblk drive undrain` or `twinblk node "
+        "undrain`",
+        blocked->record.node_name(), blocked->record.id(), racks.size()));
+  }
+}
+
 void add_load(const FleetView& view, RedundancyReport& report) {
   std::multimap<std::uint64_t, const DriveView*, std::greater<>> drives_by_percent;
   for (const DriveView& drive : view.get_drives()) {
@@ -307,6 +328,7 @@ RedundancyReport assess_groups(const GroupTable& table, const FleetView& view,
     }
   }
   assessor.describe_problems(report);
+  add_blocked_drain(view, report);
   add_load(view, report);
   add_dropped_drives(table, view, report);
   const ErasureCode code = table.get_usual_code();

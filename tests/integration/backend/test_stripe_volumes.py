@@ -85,7 +85,7 @@ def test_check_reports_blocks_that_are_corrupt_on_every_drive(
     result = cluster.run("volume", "check", volume.name, "--json", expected_exit_code=1)
     check = json.loads(result.stdout)
     assert not check["is_consistent"] and check["lost_block_count"] == 1, check
-    assert "is not consistent" in result.stderr
+    assert "is not consistent" in result.stderr and "volume salvage" in result.stderr
     volume.attach("host1")
     run_program("qemu-io", "-f", "raw", "-c", f"read 0 {MIB}", volume.nbd_uri)
     result = run_program("qemu-io", "-f", "raw", "-c", f"read {MIB} 4096", volume.nbd_uri,
