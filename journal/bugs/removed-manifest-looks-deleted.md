@@ -29,3 +29,6 @@ repository that has no `incomplete/` object, by the creation's own protocol. `Cr
 The expected failure remains for a manifest that is removed before that. Unreferenced data is no evidence. In run A, 4020294 completes a backup, and the manifest
 is removed by accident. In run B, `backup delete` ends while the creation is paused before its first pack; the creation then writes all packs and indexes, and
 fails its check or is killed before the manifest. The repository has the same objects, and `backup delete` contacts no node. Only A has lost a backup.
+
+A tester of the fixes showed the accepted cost with `previous_deletion_looks_like_damage.py`: once a repository has a new backup, any backup that the program of 4020294 deletes is listed as
+damaged until it is deleted again. That leaves the same objects as a lost manifest of an unchanged snapshot, so the upgrade steps replace those programs together.

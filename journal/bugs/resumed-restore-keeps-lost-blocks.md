@@ -10,3 +10,6 @@ interrupted. The repeated command skipped them, and exited with 0.
 **Test.** `test_restore_survives_its_host_and_resumes_after_a_kill[True]` failed before, and the script passes.
 
 **Cost.** A resumed restore first reads its stored part through a manager.
+
+**A bug of the fix.** A tester of the fixes showed with `resumed_restore_times_out_in_check.py` that a check longer than `--timeout` stopped all progress. The check now gets an eighth of the time, since half left the copy too little. If it
+does not finish, the restore continues unless the health is `critical`. That script passes; the suite has no test of it. A loss that the health no longer shows is missed in that case.

@@ -143,11 +143,11 @@ class Node:
         if not mounts.find_mount(path):
             is_read_only = is_reader_only(capability)
             ensure_file_system(device, nbd_uri, file_system_type, may_format=not is_read_only)
-            if file_system_type == "ext4" and not is_read_only:
-                mounts.repair_ext4(device)
             # A clone has its source's UUID.
             flags = ["nouuid" if file_system_type == "xfs" else "defaults",
                      *capability.mount.mount_flags, *(["ro"] if is_read_only else [])]
+            if file_system_type == "ext4" and not {"ro", "noload"} & {*",".join(flags).split(",")}:
+                mounts.repair_ext4(device)
             mounts.run_program("mount", "-t", file_system_type, "-o", ",".join(flags), device, path)
         if should_grow:
             try:

@@ -86,7 +86,15 @@ Status require_unused_name(TransferSession& session, const std::string& name) {
 Status delete_damaged_attempt(TransferSession& session, const std::string& name) {
   api::CheckVolumeRequest request;
   request.set_name(name);
-  const auto check = session.call_manager<api::VolumeCheck>(request);
+  // The check keeps no progress, so it leaves most of the time to the copy.
+  const auto check = session.call_manager<api::VolumeCheck>(
+      request, std::max<Duration>(session.get_remaining_time() / 8, std::chrono::seconds(2)));
+  if (check.get_status().get_code() == ErrorCode::kTimeout) {
+    // Each lost block that a read or the scrub has found makes the health critical.
+    const auto status = session.call_manager<api::ClusterStatus>(api::GetStatusRequest());
+    RETURN_IF_ERROR(status);
+    return status->health() == "critical" ? check.get_status() : Status();
+  }
   const bool is_damaged = check.is_ok() ? check->lost_stripe_count() + check->lost_block_count() +
                                                   check->lost_map_page_count() >
                                               0
