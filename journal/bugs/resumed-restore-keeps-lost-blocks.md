@@ -11,5 +11,6 @@ interrupted. The repeated command skipped them, and exited with 0.
 
 **Cost.** A resumed restore first reads its stored part through a manager.
 
-**A bug of the fix.** A tester of the fixes showed with `resumed_restore_times_out_in_check.py` that a check longer than `--timeout` stopped all progress. The check now gets an eighth of the time, since half left the copy too little. If it
-does not finish, the restore continues unless the health is `critical`. That script passes; the suite has no test of it. A loss that the health no longer shows is missed in that case.
+**A bug of the fix.** A tester of the fixes showed with `resumed_restore_times_out_in_check.py` that a check longer than `--timeout` stopped all progress. Half and an eighth of a 10 s timeout still left the copy too little.
+Unless the health is `critical`, the check now gets an eighth of the time, is skipped if that is under 5 s, and may end unfinished. That script passes; the suite has no test of it.
+A loss that the health does not show is missed in that case.

@@ -84,16 +84,23 @@ Status require_unused_name(TransferSession& session, const std::string& name) {
 
 // A resumed attempt would skip the blocks that the storage nodes have lost since.
 Status delete_damaged_attempt(TransferSession& session, const std::string& name) {
+  constexpr Duration kMinCheckTimeout = std::chrono::seconds(5);
+  if (require_unused_name(session, name).is_ok()) {
+    return {};
+  }
   api::CheckVolumeRequest request;
   request.set_name(name);
-  // The check keeps no progress, so it leaves most of the time to the copy.
-  const auto check = session.call_manager<api::VolumeCheck>(
-      request, std::max<Duration>(session.get_remaining_time() / 8, std::chrono::seconds(2)));
-  if (check.get_status().get_code() == ErrorCode::kTimeout) {
-    // Each lost block that a read or the scrub has found makes the health critical.
-    const auto status = session.call_manager<api::ClusterStatus>(api::GetStatusRequest());
-    RETURN_IF_ERROR(status);
-    return status->health() == "critical" ? check.get_status() : Status();
+  // The check keeps no progress, so it leaves most of the time to the copy unless a loss is known.
+  const auto status = session.call_manager<api::ClusterStatus>(api::GetStatusRequest());
+  RETURN_IF_ERROR(status);
+  const bool is_optional = status->health() != "critical";
+  const Duration timeout = is_optional ? session.get_remaining_time() / 8 : Duration::max();
+  if (timeout < kMinCheckTimeout) {
+    return {};
+  }
+  const auto check = session.call_manager<api::VolumeCheck>(request, timeout);
+  if (is_optional && check.get_status().get_code() == ErrorCode::kTimeout) {
+    return {};
   }
   const bool is_damaged = check.is_ok() ? check->lost_stripe_count() + check->lost_block_count() +
                                                   check->lost_map_page_count() >
