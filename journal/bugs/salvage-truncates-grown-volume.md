@@ -20,6 +20,7 @@ is larger than its record refuses the volume. `RefusalLimitsTest.SalvagedCopyHas
 
 **What remains.** While the metadata replicas are down, the volume's host confirms a growth alone, and the root gets it with the next destage. A copy lacks it
 if that host's state directory is lost with etcd and the replicas before any write. A lease holder of release 4020294 ignores the size.
+`SalvagedCopyHasTheGrowthThatOnlyItsHostConfirmed` is the expected failure.
 
 **Test.** `JournalLossTest.SalvageIncludesTheBlocksBeyondTheSizeInTheBackup`. The legacy layer's part has no test, since
 no archived volume grew after its backup.

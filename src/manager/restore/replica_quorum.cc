@@ -113,7 +113,10 @@ class ReplicaNodePoll {
   Future<> call_replica_node(Endpoint endpoint) {
     const auto response = co_await context_.call_shard<proto::UpdateReplicaResponse>(
         endpoint, request_, kUpdateTimeout);
-    if (response.is_ok()) {
+    // The poll that made the revision durable has verified the positions.
+    if (response.is_ok() && request_.has_confirmed_position()) {
+      count_drive_state(endpoint.name, response->drive_state());
+    } else if (response.is_ok()) {
       const Status status =
           co_await context_.store.verify_position(endpoint.name, response->position());
       has_refusal_ = has_refusal_ || !status.is_ok();
@@ -136,9 +139,12 @@ class ReplicaNodePoll {
     } else if (response.position().cluster_id() != 0) {
       updating_names_.insert(name);
     }
-    if (response.drive_state() == proto::UpdateReplicaResponse::DRIVE_STATE_STORED) {
+  }
+
+  void count_drive_state(const std::string& name, proto::UpdateReplicaResponse::DriveState state) {
+    if (state == proto::UpdateReplicaResponse::DRIVE_STATE_STORED) {
       names_with_position_.insert(name);
-    } else if (response.drive_state() == proto::UpdateReplicaResponse::DRIVE_STATE_UNWRITABLE) {
+    } else if (state == proto::UpdateReplicaResponse::DRIVE_STATE_UNWRITABLE) {
       unwritable_names_.insert(name);
     }
   }
@@ -260,8 +266,6 @@ Future<Status> ReplicaQuorum::run_drive_round() {
   ReplicaNodePoll poll(context_, context_.cache.get_replica_nodes(), position.revision(),
                        &position);
   co_await poll.wait_for_answers(PollGoal::kDriveQuorum);
-  const Status status = co_await poll.check_refusals();
-  CO_RETURN_IF_ERROR(status);
   if (poll.is_position_stored()) {
     drive_revision_ = position.revision();
   }

@@ -149,7 +149,8 @@ Future<Result<Message<proto::UpdateReplicaResponse>>> NodeJournal::update_replic
   if (request.body.has_confirmed_position() && options_.drive_positions != nullptr) {
     response.body.set_drive_state(proto::UpdateReplicaResponse::DRIVE_STATE_PENDING);
     // A replica that is behind its drives is thus known to be rolled back.
-    if (durable_replica_revision_ >= request.body.confirmed_position().revision()) {
+    if (replica_position_.cluster_id() == request.body.confirmed_position().cluster_id() &&
+        durable_replica_revision_ >= request.body.confirmed_position().revision()) {
       const DrivePositionStore::State state = co_await options_.drive_positions->store_position(
           request.body.confirmed_position(), deadline - loop_.get_time());
       response.body.set_drive_state(state);

@@ -186,8 +186,9 @@ TEST_F(EncryptionCompletenessTest, PlaintextInARecoveredLogIsNotReportedAsEncryp
     write_blocks("plain", {block, 1}, kMarker);
     simulator.run_for(5ms);
   }
-  // The stored stripes are encrypted meanwhile, and the log is not destaged.
+  // The stored stripes are encrypted meanwhile. That may destage every write so far.
   simulator.run_for(10s);
+  write_blocks("plain", {1, 1}, kMarker);
   ASSERT_GT(apply_command(&Manager::show_volume, "plain").dirty_bytes(), 0);
   cluster->crash_node(cluster->get_node("host0"), CrashMode::kProcessKill);
   cluster->start_node(cluster->get_node("host0"));

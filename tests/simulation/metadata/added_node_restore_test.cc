@@ -165,7 +165,10 @@ TEST_F(AddedNodeRestoreTest, LaterEpochOfTheRestoredBranchHidesNoLostLog) {
   simulator.run_for(30s);
   stop_nodes({"host0", "host1", "storage1", "storage2", "storage3"});
   take_backups();
+  // A write while the storage nodes run could reach the root, which would then refuse host0.
+  get_volumes()[0]->set_enabled(false);
   attach_without_replicas(0, "host2");
+  get_volumes()[0]->set_enabled(true);
   simulator.run_for(20s);
   crash_nodes(NodeType::kHost);
   crash_nodes(NodeType::kStorage);

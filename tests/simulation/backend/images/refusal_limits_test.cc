@@ -1,6 +1,7 @@
 // Commands that a refusal from an old backup lacks, and that it or its lift must not undo.
 
 #include "journal_loss_fixture.h"
+#include "support/checkers/targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -221,6 +222,19 @@ TEST_F(RefusalLimitsTest, SalvagedCopyHasTheGrowthAfterTheLastCommit) {
   grow_source();
   ASSERT_NO_FATAL_FAILURE(refuse_volumes());
   EXPECT_EQ(salvage_source().size_bytes(), 64 * kMiB);
+}
+
+TEST_F(RefusalLimitsTest, SalvagedCopyHasTheGrowthThatOnlyItsHostConfirmed) {
+  start_cluster();
+  apply_command(&Manager::destage_volume, "source");
+  take_backup();
+  for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+    cluster->crash_node(*node, CrashMode::kProcessKill);
+  }
+  grow_source();
+  ASSERT_NO_FATAL_FAILURE(refuse_volumes());
+  expect_at_least("size_mib", static_cast<double>(salvage_source().size_bytes()) / kMiB, 64,
+                  ExpectedFailure{.regression_limit = 16});
 }
 
 TEST_F(RefusalLimitsTest, SalvagedCopyHasTheGrowthOfADetachedVolume) {
