@@ -43,6 +43,10 @@ A command that only its host has confirmed, because the replica nodes are down, 
 command follows. A joint rollback before that goes undetected. The host's log would need the position too, which is a change of its format; it was not built.
 The same holds for a command during which every drive of the replica nodes has failed or lacks space.
 
+**Tried and not kept:** no host confirms a command. That removes the case, but every update, attachment and abort then times out while the replica quorum is down,
+although it takes effect. Eight earlier simulation tests require that confirmation, among them `UpdateIsConfirmedWithoutTheReplicasOnceItsHostHasJournaledIt`, and the
+tests on real processes were not run with it. It remains a possible fix at that cost.
+
 ## Tests
 
 `JointMetadataRollbackTest`. `CommandsDuringAnOutageOfTheStorageNodesAreKept` is the expected failure. Tests of the merge that roll the replicas back on
