@@ -9,4 +9,6 @@ creation of a new file has no timeout.
 
 **Test.** `test_unusable_cache.py::test_host_starts_although_opening_its_device_hangs` fails without the timeout.
 
-**Not fixed.** A state directory on a hung file system still blocks the start.
+**Not fixed.** A state directory on a hung file system still blocks the start, until it answers. No fix was coded. A host that started without it
+would forget its revocations and its evidence of a rollback of etcd, and one that exited would stay down where no service manager restarts it.
+`test_host_starts_although_its_state_directory_hangs` is the expected failure, and also requires that the host starts afterwards.

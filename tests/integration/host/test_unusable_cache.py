@@ -5,11 +5,13 @@ import os
 import re
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 from faulty_disk import FaultyDisks
+from known_bugs import expect_known_bug
 from local_cluster import KIB, MIB, LocalCluster, run_program, wait_until
 from namespaces import enter_namespace
 from nbd_client import verify_bytes, write_bytes
@@ -128,3 +130,23 @@ def test_host_starts_although_opening_its_device_hangs(cluster: LocalCluster) ->
 
         wait_until_reported_failed(cluster, "host0", path)
     cluster.wait_until_healthy()
+
+
+def test_host_starts_although_its_state_directory_hangs(cluster: LocalCluster) -> None:
+    cluster.kill_nodes(["host0"])
+    log_path = cluster.directory / "host0/node.log"
+    start_count = log_path.read_text().count("is serving with")
+    with next((cluster.directory / "host0").rglob("metadata.lock")).open("rb") as lock_file:
+        fcntl.fcntl(lock_file, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(lock_file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+        with ThreadPoolExecutor() as executor:
+            start = executor.submit(cluster.start_node, "host0")
+            wait_until(lambda: fcntl.fcntl(lock_file, fcntl.F_GETLEASE) == fcntl.F_UNLCK,
+                       "host0 waits for its state directory")
+            cluster.create_volume(MIB).attach("host1")
+            has_started = log_path.read_text().count("is serving with") > start_count
+            fcntl.fcntl(lock_file, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+            start.result()
+    cluster.wait_until_healthy()
+    with expect_known_bug("hung_state_directory_blocks_start"):
+        assert has_started
