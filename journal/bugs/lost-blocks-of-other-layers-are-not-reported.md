@@ -18,6 +18,13 @@ Before it rejects a volume as intact, it runs that check, which also finds a pag
 **Cost.** Each lease of such a volume reads its whole map once. The check of a clone reads its inherited blocks, and
 the salvage of an intact volume reads all of it before it is rejected.
 
-**Not fixed.** A clone is listed only once it has had a lease for 5 s; `CloneThatWasNeverAttachedIsReported` is an expected failure.
-An unconverted block without an intact copy appears in
-`volume check` and as the volume's `problem`, but not in the health.
+## Blocks that no lease holder reported
+
+**Found by** reading. The health was `ok` if only a snapshot, an image, a clone without a lease or an unconverted chunk had the lost block.
+
+**Fix.** A volume's record notes that it has had a lost block. The managers read the maps of the snapshots and images that descend from such a volume, and of their detached clones, and store the result in the
+records. The conversion reports the blocks that it cannot read.
+
+**Tests.** `CloneThatWasNeverAttachedIsReported`, `BlockThatOnlyASnapshotHas*` and `UnreadableBlockThatIsNotConvertedIsReported` failed before.
+
+**Cost.** Each manager process reads the map of each such snapshot once. A volume whose loss preceded this fix, and is overwritten, is noted at its next lease.

@@ -10,6 +10,9 @@
 
 **Rejected.** Committing those blocks as lost, and freeing everything. A device that is only missing would then lose data for good.
 
+**A snapshot needs the block too.** An independent tester (a model; part: the operator's tools) showed with `snapshot_keeps_conversion_stalled` that the overwrite then does not end the conversion.
+The snapshot's only copy may still return, so the reports now say to delete it.
+
 **Test.** `ChunksAfterALostBlockAreFreed` was an expected failure.
 
 ## After `--abandon-refusals`, beside an unlisted ancestor

@@ -134,7 +134,7 @@ void add_metadata_commands(Command root) {
                    arguments->accept_metadata_loss);
   restore.add_flag("--abandon-refusals",
                    "The state directories that an earlier restore lacked are lost for good. Its "
-                   "refused volumes stay refused, and those that it did not list are given up",
+                   "refused volumes stay refused, and those that it did not list are deleted",
                    arguments->abandon_refusals);
 }
 

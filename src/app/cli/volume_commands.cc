@@ -281,9 +281,7 @@ Status salvage_volume(const Invocation& invocation, const SalvageVolumeRequest& 
       fmt::format("Copied what the backend holds of {} into {}. It lacks recent "
                   "writes, so check its file system before use.\n{}{}",
                   request.name(), completed.target_name(),
-                  volume->has_outdated_blocks()
-                      ? "It may also lack earlier writes, in any of the following ranges.\n"
-                      : "",
+                  volume->has_outdated_blocks() ? "It may also lack earlier writes.\n" : "",
                   format_unreadable_ranges(*volume)));
 }
 

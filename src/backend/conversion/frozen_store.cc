@@ -210,11 +210,13 @@ std::vector<BlockRange> FrozenStore::list_used_pages() const {
 }
 
 std::vector<BlockRange> FrozenStore::list_slot_pages(std::uint64_t object_id,
-                                                     std::uint64_t end_block) const {
+                                                     BlockRange blocks) const {
+  const std::uint64_t chunk_block_count = superblock_.chunk_block_count.value();
   std::vector<BlockRange> pages;
   for (const ChunkRecord& record : find_object_records(object_id)) {
-    if (record.has_slot() &&
-        record.chunk_index.value() < end_block / superblock_.chunk_block_count.value()) {
+    const std::uint64_t index = record.chunk_index.value();
+    if (record.has_slot() && index >= divide_rounding_up(blocks.first, chunk_block_count) &&
+        index < blocks.get_end() / chunk_block_count) {
       pages.push_back(layout_.get_slot_pages(record));
     }
   }

@@ -37,8 +37,8 @@ class FrozenStore {
 
   // The sorted pages of the metadata, without the superblocks, and of all chunks.
   std::vector<BlockRange> list_used_pages() const;
-  // The slot of each of the object's chunks that ends at or below `end_block`.
-  std::vector<BlockRange> list_slot_pages(std::uint64_t object_id, std::uint64_t end_block) const;
+  // The slot of each of the object's chunks that is wholly within `blocks`.
+  std::vector<BlockRange> list_slot_pages(std::uint64_t object_id, BlockRange blocks) const;
   std::vector<std::uint64_t> list_object_ids() const;
   std::uint64_t count_data_blocks() const;
   BlockVersion find_latest_version(std::uint64_t object_id) const;

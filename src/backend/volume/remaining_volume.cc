@@ -156,8 +156,9 @@ class OpenRemainingVolume final : public ReadOnlyVolume {
   }
 
   Future<Status> add_found_records(std::optional<StripeId> last_id) {
-    Result<std::vector<LoadedCommitRecord>> records = co_await search_records(
-        *store_, parts_.checkpoint, std::move(parts_.chain.records), last_id);
+    Result<std::vector<LoadedCommitRecord>> records =
+        co_await search_records(*store_, parts_.checkpoint, std::move(parts_.chain.records),
+                                last_id, options_.trim_sequence);
     CO_RETURN_IF_ERROR(records);
     parts_.chain.records = *std::move(records);
     co_return Status();

@@ -13,7 +13,8 @@ struct RemainingVolumeOptions {
   VolumeId volume_id{};
   std::shared_ptr<MapMemory> memory;
   std::optional<proto::Root> root;  // Absent if it is lost.
-  std::uint64_t snapshot_id = 0;    // Zero for the volume itself.
+  Sequence trim_sequence{};  // Of the log. Without the root, it shows that a last commit is lost.
+  std::uint64_t snapshot_id = 0;  // Zero for the volume itself.
   // Those that the snapshot sees. If empty, the remaining catalog supplies them.
   GenerationSet generations;
   // It loads the entries of as many consecutive blocks as fit, so read it in ascending order.

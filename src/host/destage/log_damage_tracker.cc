@@ -12,6 +12,7 @@
 #include "base/block_ranges.h"
 #include "base/probe.h"
 #include "host/log/bad_sector_timeout.h"
+#include "metadata/lease/lost_ranges.h"
 
 namespace twinblk {
 namespace {
@@ -21,8 +22,6 @@ constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
 constexpr Duration kCorruptionTimeout = std::chrono::seconds(10);
 constexpr Duration kPublicationTimeout = std::chrono::seconds(2);
 constexpr Duration kPublicationRetryInterval = std::chrono::seconds(1);
-// The last range of a record also covers all further ones.
-constexpr int kMaxRecordedRangeCount = 64;
 constexpr std::uint64_t kRegionBlockCount = kGiB / kBlockSize;
 // A clone's guest has loaded the parent's roots by then, and a short lease has ended.
 constexpr Duration kParentCheckDelay = std::chrono::seconds(5);
@@ -33,17 +32,19 @@ constexpr Duration kVerificationStallTimeout = std::chrono::seconds(5);
 
 LogDamageTracker::LogDamageTracker(LeaseScope& scope, const DirtyIndex& index,
                                    std::function<bool()> is_log_available)
-    : scope_(scope), index_(index), is_log_available_(std::move(is_log_available)) {
-  for (const proto::LostRange& range : scope_.metadata.get_record().lost_ranges()) {
-    lost_ranges_.push_back({range.first_block(), range.block_count()});
-  }
-  lost_ranges_ = merge_ranges(std::move(lost_ranges_));
-  stored_ranges_ = lost_ranges_;
-}
+    : scope_(scope),
+      index_(index),
+      is_log_available_(std::move(is_log_available)),
+      lost_ranges_(decode_lost_ranges(scope.metadata.get_record().lost_ranges())),
+      stored_ranges_(lost_ranges_) {}
 
 void LogDamageTracker::start_verification(BackendVolume& own_layers, const RootState& root) {
   is_verification_urgent_ = root.has_lost_blocks || !lost_ranges_.empty();
   verification_progress_time_ = scope_.context.loop.get_time();
+  // Any update makes the managers examine the volume's snapshots.
+  if (root.has_lost_blocks && !scope_.metadata.get_record().has_had_lost_blocks()) {
+    stored_ranges_.reset();
+  }
   if (is_verification_urgent_ || root.parent) {
     verification_ = verify_lost_ranges(own_layers, root);
   }
@@ -113,14 +114,7 @@ Future<> LogDamageTracker::store_lost_ranges() {
   while (stored_ranges_ != lost_ranges_ && !scope_.is_ended) {
     const std::vector<BlockRange> ranges = lost_ranges_;
     proto::UpdateLeaseRequest request;
-    auto& recorded_ranges = *request.mutable_set_lost_ranges()->mutable_ranges();
-    for (const BlockRange& range : ranges) {
-      if (recorded_ranges.size() < kMaxRecordedRangeCount) {
-        recorded_ranges.Add()->set_first_block(range.first);
-      }
-      proto::LostRange& last = *recorded_ranges.rbegin();
-      last.set_block_count(range.get_end() - last.first_block());
-    }
+    *request.mutable_set_lost_ranges()->mutable_ranges() = encode_lost_ranges(ranges);
     const auto record = co_await scope_.update_lease(std::move(request), Sequence{0});
     if (record.is_ok()) {
       stored_ranges_ = ranges;

@@ -44,8 +44,8 @@ class LogDamageTracker {
   LeaseScope& scope_;
   const DirtyIndex& index_;
   std::function<bool()> is_log_available_;
-  std::vector<BlockRange> lost_ranges_;    // Sorted and disjoint.
-  std::vector<BlockRange> stored_ranges_;  // As of the last update of the record.
+  std::vector<BlockRange> lost_ranges_;                   // Sorted and disjoint.
+  std::optional<std::vector<BlockRange>> stored_ranges_;  // As of the last update of the record.
   Future<> publication_;
   // While it is set, the map is being read. Writes since then take precedence in that region.
   std::optional<BlockRange> verified_region_;

@@ -11,6 +11,7 @@
 #include "base/block_ranges.h"
 #include "base/probe.h"
 #include "host/write/block_encoding.h"
+#include "metadata/lease/lost_ranges.h"
 #include "metadata/lease/root_lease_transitions.h"
 
 namespace twinblk {
@@ -64,7 +65,7 @@ Future<> FlattenJob::flatten_continuously() {
     if (!has_work()) {
       co_await scope_.metadata.wait_for_change();
     } else if (is_record_outdated()) {
-      co_await update_record(root_, 0);
+      co_await update_record(root_, 0, std::nullopt);
     } else {
       status_ = co_await flatten_layer();
       if (!status_.is_ok()) {
@@ -165,6 +166,7 @@ Future<Status> FlattenJob::copy_window(Pass& pass, BlockRange window) {
       const Status status = co_await read;
       CO_RETURN_IF_ERROR(status);
     }
+    pass.unreadable_ranges = merge_ranges(std::move(pass.unreadable_ranges));
     if (pass.buffered_block_count >= max_block_count) {
       const BlockRange last = conversion::map_to_object(pass.stripe_exponents, *std::prev(range));
       const Status status = co_await write_extents(pass, last.get_end());
@@ -204,11 +206,16 @@ Future<Status> FlattenJob::read_range(Pass& pass, BlockRange range) {
     co_return co_await read_range(pass, second_half);
   }
   COUNT_PROBE("host.flatten_skipped_block");
-  if (const std::uint64_t block = conversion::map_to_object(pass.stripe_exponents, range).first;
-      block < pass.first_unreadable_block) {
-    pass.first_unreadable_block = block;
-    pass.read_error =
-        make_error(code, "inherited block={} is unreadable: {}", range.first, extents.get_status());
+  const BlockRange block = conversion::map_to_object(pass.stripe_exponents, range);
+  if (pass.is_legacy_layer) {
+    pass.unreadable_ranges.push_back(block);
+  }
+  if (block.first < pass.first_unreadable_block) {
+    pass.first_unreadable_block = block.first;
+    pass.read_error = make_error(code,
+                                 "inherited block={} is unreadable; overwrite it, and delete the "
+                                 "snapshots that precede that: {}",
+                                 range.first, extents.get_status());
   }
   co_return Status();
 }
@@ -259,6 +266,7 @@ Future<Status> FlattenJob::write_extents(Pass& pass, std::uint64_t end_block) {
     scope_.metadata.raise_root_anchor(root->version);
   }
   pass.copied_end = std::min(end_block, pass.first_unreadable_block);
+  pass.written_end = std::max(pass.written_end, end_block);
   pass.unreported_block_count += std::exchange(pass.buffered_block_count, 0);
   if (pass.unreported_block_count >= kReportBlockCount) {
     co_await report_progress(pass);
@@ -268,11 +276,17 @@ Future<Status> FlattenJob::write_extents(Pass& pass, std::uint64_t end_block) {
 
 Future<> FlattenJob::report_progress(Pass& pass) {
   pass.unreported_block_count = 0;
-  return update_record(root_, pass.is_legacy_layer ? pass.copied_end : 0);
+  std::optional<proto::ConversionPass> report;
+  if (!pass.unreadable_ranges.empty()) {
+    report.emplace().set_end_block(pass.written_end);
+    *report->mutable_unreadable_ranges() = encode_lost_ranges(pass.unreadable_ranges);
+  }
+  return update_record(root_, pass.is_legacy_layer ? pass.copied_end : 0, std::move(report));
 }
 
 // B7: the same transaction stores the anchor of the commits that the report depends on.
-Future<> FlattenJob::update_record(RootState root, std::uint64_t converted_block_count) {
+Future<> FlattenJob::update_record(RootState root, std::uint64_t converted_block_count,
+                                   std::optional<proto::ConversionPass> pass) {
   if (!root.parent) {
     on_parent_removed_();
   }
@@ -285,6 +299,9 @@ Future<> FlattenJob::update_record(RootState root, std::uint64_t converted_block
     converted_block_count -= converted_block_count % conversion::kImageRegionBlockCount;
   }
   request.mutable_remove_layers()->set_converted_block_count(converted_block_count);
+  if (pass) {
+    *request.mutable_remove_layers()->mutable_conversion_pass() = *std::move(pass);
+  }
   while (true) {
     const auto record = co_await scope_.update_lease(request, Sequence{0});
     if (record.is_ok()) {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <limits>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -31,11 +32,13 @@ class FlattenJob {
     std::unique_ptr<BackendVolume> source;
     bool is_legacy_layer = false;
     // Of an image. Its blocks are copied in the order of its object, so that chunks become free one
-    // by one. copied_end and first_unreadable_block are blocks of that object.
+    // by one. The block indexes below are those of that object.
     std::string stripe_exponents;
     std::vector<Extent> extents;  // Read, but not yet written.
     std::uint64_t buffered_block_count = 0;
-    std::uint64_t copied_end = 0;  // No earlier block needs the layer.
+    std::uint64_t copied_end = 0;               // No earlier block needs the layer.
+    std::uint64_t written_end = 0;              // The same, except for unreadable_ranges.
+    std::vector<BlockRange> unreadable_ranges;  // Only of a legacy layer.
     std::uint64_t unreported_block_count = 0;
     std::uint64_t first_unreadable_block = std::numeric_limits<std::uint64_t>::max();
     Status read_error;
@@ -55,7 +58,8 @@ class FlattenJob {
   // Requires that everything before `end_block` of the object was read.
   Future<Status> write_extents(Pass& pass, std::uint64_t end_block);
   Future<> report_progress(Pass& pass);
-  Future<> update_record(RootState root, std::uint64_t converted_block_count);
+  Future<> update_record(RootState root, std::uint64_t converted_block_count,
+                         std::optional<proto::ConversionPass> pass);
 
   LeaseScope& scope_;
   CommittingVolume& volume_;

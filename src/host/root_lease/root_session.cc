@@ -137,7 +137,30 @@ Future<Result<proto::SnapshotCatalog>> RootSession::change_root(proto::RootChang
   co_return co_await result;
 }
 
+Future<Status> RootSession::commit_deferred_references() {
+  const auto references = scope_.metadata.get_record().deferred_references();
+  for (const proto::DeferredReference& deferred : references) {
+    if (referenced_clone_ids_.contains(deferred.clone_id())) {
+      continue;
+    }
+    proto::RootChanges changes;
+    proto::SnapshotReference& reference = *changes.add_added_references();
+    reference.set_snapshot_id(deferred.snapshot_id());
+    reference.set_kind(proto::SnapshotReference::CLONE);
+    reference.set_owner_id(deferred.clone_id());
+    const Result<ChangedRoot> changed = co_await volume_.commit_changes(std::move(changes));
+    // The clone of a snapshot that was deleted earlier is never completed.
+    if (changed.get_status().get_code() != ErrorCode::kNotFound) {
+      CO_RETURN_IF_ERROR(changed);
+    }
+    referenced_clone_ids_.insert(deferred.clone_id());
+  }
+  co_return Status();
+}
+
 Future<Result<proto::SnapshotCatalog>> RootSession::commit_and_anchor(proto::RootChanges changes) {
+  const Status status = co_await commit_deferred_references();
+  CO_RETURN_IF_ERROR(status);
   const proto::VolumeRecord& record = scope_.metadata.get_record();
   if (record.has_parent() && !record.parent().is_incomplete()) {
     changes.set_completes_clone(true);

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "host/recovery/root_acquisition.h"
@@ -46,6 +47,7 @@ class RootSession {
   void adopt_root(const RootState& root);
   Future<> follow_root();
   Future<> store_anchor(RootVersion version);
+  Future<Status> commit_deferred_references();
   Future<Result<proto::SnapshotCatalog>> commit_and_anchor(proto::RootChanges changes);
   Future<> commit_requests();
   Future<> commit_batch(std::vector<Request> batch);
@@ -64,6 +66,7 @@ class RootSession {
   bool is_releasing_ = false;
   std::vector<Request> requests_;
   bool is_committing_ = false;
+  std::set<std::uint64_t> referenced_clone_ids_;  // Of the committed deferred references.
   TimePoint last_request_time_ = TimePoint::min();
   std::optional<FlattenJob> flatten_job_;
   Future<> anchoring_;

@@ -6,9 +6,11 @@
 
 #include "backend/conversion/freeze_record.h"
 #include "backend/conversion/frozen_store.h"
+#include "base/block_ranges.h"
 #include "manager/images/parent_chain.h"
 #include "manager/restore/metadata_completeness.h"
 #include "metadata/generation.h"
+#include "metadata/lease/lost_ranges.h"
 
 namespace twinblk {
 namespace {
@@ -67,6 +69,20 @@ std::uint64_t count_converted_blocks(const proto::VolumeRecord& volume) {
       volume.legacy_layer().stripe_exponents().empty() ? 1 : conversion::kImageRegionBlockCount;
   return std::max(volume.converted_block_count() / alignment * alignment,
                   volume.converted_object_block_count());
+}
+
+void add_converted_ranges(const proto::VolumeRecord& volume, proto::ConversionProgress& progress) {
+  const proto::ConversionPass& pass = volume.conversion_pass();
+  if (pass.end_block() == 0) {
+    return;
+  }
+  for (const BlockRange& range :
+       subtract_ranges({{0, pass.end_block()}}, decode_lost_ranges(pass.unreadable_ranges()))) {
+    proto::ConversionProgress::ConvertedRange& converted = *progress.add_converted_ranges();
+    converted.set_object_id(volume.id());
+    converted.set_first_block(range.first);
+    converted.set_block_count(range.count);
+  }
 }
 
 void add_problem(RedundancyReport& report, RedundancyLevel level, std::string description) {
@@ -396,6 +412,9 @@ Future<Result<proto::ConversionProgress>> Converter::get_progress(
     const std::uint64_t absent_count = is_deleted ? conversion::kAllBlocks : 0;
     progress.add_converted_block_counts(volume != nullptr ? count_converted_blocks(*volume)
                                                           : absent_count);
+    if (volume != nullptr) {
+      add_converted_ranges(*volume, progress);
+    }
   }
   // As for a tombstone, a deletion must be one that no rollback of etcd has invented.
   if (has_deletion && context_.has_metadata_replicas) {

@@ -5,7 +5,9 @@
 
 #include "backend/api/layered_volume.h"
 #include "backend/api/root_register.h"
+#include "backend/volume/map/snapshot_catalog.h"
 #include "base/probe.h"
+#include "manager/images/deferred_references.h"
 #include "manager/images/image_catalog.h"
 #include "manager/images/parent_chain.h"
 #include "manager/images/snapshot_references.h"
@@ -93,8 +95,10 @@ Future<Status> limit_chain_length(ManagerContext& context, proto::VolumeRecord p
                        description, kMaxParentCount);
 }
 
-// kNotFound means that the snapshot will never be in its root.
-Future<Status> add_clone_reference(Operation& operation, const proto::VolumeRecord& clone) {
+// kNotFound means that the snapshot will never be in its root. Sets `generations` to those that the
+// snapshot sees, if they are known.
+Future<Status> add_clone_reference(Operation& operation, const proto::VolumeRecord& clone,
+                                   stripe::GenerationSet& generations) {
   const proto::SnapshotReference reference = make_clone_reference(clone);
   proto::RootChanges changes;
   if (reference.snapshot_id() == make_salvage_snapshot_id(clone.id())) {
@@ -112,7 +116,15 @@ Future<Status> add_clone_reference(Operation& operation, const proto::VolumeReco
     }
   }
   const auto catalog = co_await change_root(operation, parent->id(), changes, options);
-  CO_RETURN_IF_ERROR(catalog);
+  Status status = catalog.get_status();
+  if (status.get_code() == ErrorCode::kRefused) {
+    status = co_await defer_clone_reference(operation, clone, status);
+  }
+  CO_RETURN_IF_ERROR(status);
+  if (const auto* snapshot =
+          catalog.is_ok() ? stripe::find_snapshot(*catalog, reference.snapshot_id()) : nullptr) {
+    generations = stripe::list_snapshot_generations(*catalog, *snapshot);
+  }
   co_return co_await add_late_parent_keys(operation, clone);
 }
 
@@ -224,7 +236,8 @@ Future<Status> complete_clone(Operation& operation, proto::VolumeView& view) {
   if (!clone.parent().is_incomplete() || is_unverified(clone)) {
     co_return Status();
   }
-  const Status status = co_await add_clone_reference(operation, clone);
+  stripe::GenerationSet generations;
+  const Status status = co_await add_clone_reference(operation, clone, generations);
   Result<proto::VolumeView> current = co_await operation.context.records.read_view(clone.id());
   if (current.get_status().get_code() == ErrorCode::kNotFound) {
     co_return co_await repeat_deletion(operation.context, clone);
@@ -251,6 +264,12 @@ Future<Status> complete_clone(Operation& operation, proto::VolumeView& view) {
   }
   CO_RETURN_IF_ERROR(status);
   view.mutable_volume()->mutable_parent()->clear_is_incomplete();
+  view.mutable_volume()->clear_parent_generations();
+  for (const BlockRange& range : generations) {
+    proto::GenerationRange& stored = *view.mutable_volume()->add_parent_generations();
+    stored.set_first_generation(range.first);
+    stored.set_generation_count(range.count);
+  }
   Transaction transaction;
   co_return co_await commit_volume(operation, view, std::move(transaction));
 }

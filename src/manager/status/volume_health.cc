@@ -2,10 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <functional>
 #include <vector>
 
 #include "manager/status/manager_visibility.h"
 #include "metadata/lease/migration_transitions.h"
+#include "metadata/lease/root_lease_transitions.h"
 #include "metadata/lease/witness_host.h"
 
 namespace twinblk {
@@ -36,14 +38,7 @@ class VolumeAssessor {
     for (const proto::Fragment& fragment : volume_.fragments()) {
       check_fragment(fragment);
     }
-    if (!volume_.lost_ranges().empty()) {
-      add_problem(RedundancyLevel::kCritical,
-                  fmt::format("range_count={} from offset_bytes={} on was unreadable on every copy "
-                              "of the write log, and fails its reads until it is overwritten; "
-                              "`twinblk volume salvage {}` lists the ranges",
-                              volume_.lost_ranges_size(),
-                              volume_.lost_ranges(0).first_block() * kBlockSize, volume_.name()));
-    }
+    check_lost_blocks();
     check_holder();
     check_witness();
     describe_open_migration();
@@ -55,6 +50,37 @@ class VolumeAssessor {
     if (level > health_.level) {
       health_.level = level;
       health_.problem = std::move(problem);
+    }
+  }
+
+  void check_lost_blocks() {
+    const auto add_loss =
+        std::bind_front(&VolumeAssessor::add_problem, this, RedundancyLevel::kCritical);
+    if (!volume_.lost_ranges().empty() && !is_hidden(volume_)) {
+      add_loss(
+          fmt::format("range_count={} from offset_bytes={} on was unreadable on every copy "
+                      "of the write log, and fails its reads until it is overwritten; "
+                      "`twinblk volume salvage {}` lists the ranges",
+                      volume_.lost_ranges_size(), volume_.lost_ranges(0).first_block() * kBlockSize,
+                      volume_.name()));
+    }
+    if (const int count = volume_.conversion_pass().unreadable_ranges_size();
+        count > 0 && volume_.has_legacy_layer()) {
+      add_loss(fmt::format(
+          "range_count={} of its unconverted blocks has no intact replica; start the storage nodes "
+          "with their original devices, or overwrite the blocks that `twinblk volume salvage` "
+          "lists and delete the earlier snapshots",
+          count));
+    }
+    constexpr std::string_view kAdvice = "; `twinblk volume salvage` of a clone lists them";
+    if (!volume_.damaged_snapshot_names().empty()) {
+      const std::string prefix = volume_.name() + "@";
+      add_loss(fmt::format("snapshot {}{} has lost blocks until it is deleted{}", prefix,
+                           fmt::join(volume_.damaged_snapshot_names(), ", " + prefix), kAdvice));
+    }
+    if (!volume_.damaged_image_names().empty()) {
+      add_loss(fmt::format("its image {} has lost blocks until it is deleted{}",
+                           fmt::join(volume_.damaged_image_names(), ", "), kAdvice));
     }
   }
 

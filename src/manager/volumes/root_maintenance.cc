@@ -11,9 +11,11 @@
 #include "backend/root/root_client.h"
 #include "backend/volume/snapshot_reader.h"
 #include "base/probe.h"
+#include "manager/images/deferred_references.h"
 #include "manager/placement/group_controller.h"
 #include "manager/restore/metadata_completeness.h"
 #include "manager/snapshots/snapshot_records.h"
+#include "manager/status/lost_block_monitor.h"
 #include "manager/volumes/abandoned_volumes.h"
 #include "manager/volumes/attachment.h"
 #include "manager/volumes/log_key_copier.h"
@@ -39,6 +41,8 @@ Future<Status> remove_clone_reference(Operation& operation, std::uint64_t clone_
   reference.set_snapshot_id(snapshot_id);
   reference.set_kind(proto::SnapshotReference::CLONE);
   reference.set_owner_id(clone_id);
+  const Status removal = co_await remove_deferred_reference(operation.context, parent_id, clone_id);
+  CO_RETURN_IF_ERROR(removal);
   while (true) {
     const auto catalog = co_await change_root(operation, parent_id, changes);
     if (catalog.is_ok() || catalog.get_status().get_code() == ErrorCode::kNotFound) {
@@ -94,6 +98,7 @@ RootMaintenance::RootMaintenance(AdminServices& services, stripe::GroupDirectory
 
 Future<> RootMaintenance::run_continuously() {
   const Future<> log_key_copies = copy_log_keys_continuously(context_);
+  const Future<> lost_block_reports = monitor_lost_blocks(context_);
   const Future<> abandoned_volume_deletions = delete_abandoned_volumes(services_, groups_);
   while (true) {
     co_await context_.loop.sleep_for(kPollInterval);
@@ -199,8 +204,10 @@ Future<Status> RootMaintenance::keep_root_lease(Operation& operation, std::uint6
     if (root.is_ok() ? *may_be_needed : root.get_status().get_code() == ErrorCode::kRefused) {
       may_be_needed = co_await check_records_refer_to(context_, volume_id);
       CO_RETURN_IF_ERROR(may_be_needed);
-      // Otherwise the holder reports the end of the last reference.
-      if (root.is_ok() && !*may_be_needed) {
+      // Otherwise the holder reports the end of the last reference. None acquires a rolled-back
+      // root.
+      if (root.is_ok() && !*may_be_needed &&
+          stripe::get_root_version(*root).satisfies_anchor(decode_root_anchor(record))) {
         const bool is_lost =
             co_await check_for_lost_map(context_, groups_, *root_register, VolumeId{volume_id});
         may_be_needed = !is_lost;

@@ -316,17 +316,17 @@ Future<Status> load_remaining_contents(Operation& operation, const proto::Volume
                                        SourceState& state, SalvagedLog& log) {
   operation.pending_step =
       fmt::format("the search for the stripes of volume {} is incomplete", source.name());
-  Result<SalvageLayers> layers = co_await open_source_layers(operation.context, source, state.root);
+  const Sequence destaged{state.root ? state.root->destaged_sequence() : 0};
+  Status status = co_await log.load_index(destaged);
+  CO_RETURN_IF_ERROR(status);
+  Result<SalvageLayers> layers =
+      co_await open_source_layers(operation.context, source, state.root, log.get_trim_sequence());
   CO_RETURN_IF_ERROR(layers);
   state.layers = *std::move(layers);
-  Status status;
   if (!state.root && source.has_parent()) {
     status = co_await load_inherited_keys(operation.context, source.parent(), state);
     CO_RETURN_IF_ERROR(status);
   }
-  const Sequence destaged{state.root ? state.root->destaged_sequence() : 0};
-  status = co_await log.load_index(destaged);
-  CO_RETURN_IF_ERROR(status);
   if (!state.layers.has_stripes && log.list_ranges(stripe::kAllBlocks).empty()) {
     co_return make_error(
         ErrorCode::kFailedPrecondition,

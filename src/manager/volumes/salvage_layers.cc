@@ -138,7 +138,8 @@ class LayerOpener {
     }
     COUNT_PROBE("manager.damaged_ancestor_salvaged");
     const Result<proto::Root> root = co_await layer->root_register->read_root();
-    stripe::RemainingVolumeOptions remaining{.snapshot_id = address.snapshot_id};
+    stripe::RemainingVolumeOptions remaining{.snapshot_id = address.snapshot_id,
+                                             .generations = list_parent_generations(clone_id)};
     if (root.get_status().get_code() != ErrorCode::kRefused) {
       CO_RETURN_IF_ERROR(root);
       remaining.root = *root;
@@ -167,6 +168,16 @@ class LayerOpener {
     return stripe::create_root_register(context_.loop, context_.rpc_client,
                                         context_.volume_roots->get_groups(), address.volume_id,
                                         stripe::GroupId{address.root_group_id});
+  }
+
+  stripe::GenerationSet list_parent_generations(std::uint64_t clone_id) const {
+    stripe::GenerationSet generations;
+    if (const proto::VolumeRecord* clone = context_.cache.find_volume(clone_id)) {
+      for (const proto::GenerationRange& range : clone->parent_generations()) {
+        generations.push_back({range.first_generation(), range.generation_count()});
+      }
+    }
+    return generations;
   }
 
   // Returns the lower layers of a lost root, by the volume's record.
@@ -218,12 +229,13 @@ class LayerOpener {
 
 Future<Result<SalvageLayers>> open_source_layers(ManagerContext& context,
                                                  proto::VolumeRecord source,
-                                                 std::optional<proto::Root> root) {
+                                                 std::optional<proto::Root> root,
+                                                 Sequence trim_sequence) {
   const Status status = co_await context.cache.synchronize();
   CO_RETURN_IF_ERROR(status);
   LayerOpener opener(context, source);
   const SnapshotAddress address{VolumeId{source.id()}, source.root_group_id()};
-  stripe::RemainingVolumeOptions options{.root = std::move(root)};
+  stripe::RemainingVolumeOptions options{.root = std::move(root), .trim_sequence = trim_sequence};
   co_return co_await opener.open_damaged_layers(address, std::move(options));
 }
 

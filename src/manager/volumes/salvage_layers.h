@@ -21,7 +21,8 @@ struct SalvageLayers {
 // Opens `source` itself, which commits nothing more. `root` is absent if it is lost.
 Future<Result<SalvageLayers>> open_source_layers(ManagerContext& context,
                                                  proto::VolumeRecord source,
-                                                 std::optional<proto::Root> root);
+                                                 std::optional<proto::Root> root,
+                                                 Sequence trim_sequence);
 // Opens the parent snapshot of `target`, and reads it at the rate of `target`.
 Future<Result<SalvageLayers>> open_parent_layers(ManagerContext& context,
                                                  proto::VolumeRecord target);

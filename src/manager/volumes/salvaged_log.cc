@@ -88,10 +88,10 @@ Future<Result<Sequence>> SalvagedLog::index_records(const proto::Fragment& fragm
 }
 
 Future<Status> SalvagedLog::load_index(Sequence destaged_sequence) {
-  const Sequence trim_sequence = co_await inspect_copies();
-  last_sequence_ = std::max(destaged_sequence, trim_sequence);
-  if (trim_sequence > destaged_sequence) {
-    last_missing_sequence_ = trim_sequence;
+  trim_sequence_ = co_await inspect_copies();
+  last_sequence_ = std::max(destaged_sequence, trim_sequence_);
+  if (trim_sequence_ > destaged_sequence) {
+    last_missing_sequence_ = trim_sequence_;
   }
   for (const proto::Fragment& fragment : volume_.fragments()) {
     Sequence next = std::max(last_sequence_ + 1, Sequence{fragment.first_sequence()});

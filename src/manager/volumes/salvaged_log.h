@@ -19,6 +19,7 @@ class SalvagedLog {
   // Call it once, before the others. It omits the records through `destaged_sequence`.
   Future<Status> load_index(Sequence destaged_sequence);
 
+  Sequence get_trim_sequence() const { return trim_sequence_; }
   // At least the argument of load_index().
   Sequence get_last_sequence() const { return last_sequence_; }
   // True if the copies that answered may lack a record that is not trimmed.
@@ -53,6 +54,7 @@ class SalvagedLog {
   const proto::VolumeRecord volume_;
   std::vector<Endpoint> endpoints_;
   IntervalMap<Entry> entries_;
+  Sequence trim_sequence_{};
   Sequence last_sequence_{};
   Sequence last_missing_sequence_{};  // Through last_sequence_. Zero if there is none.
   bool is_incomplete_ = false;

@@ -541,6 +541,7 @@ Status apply_lease_update(proto::VolumeRecord& record, const Request& request,
   }
   if (request.has_set_lost_ranges()) {
     *record.mutable_lost_ranges() = request.set_lost_ranges().ranges();
+    record.set_has_had_lost_blocks(true);
   }
   if (request.has_set_refusal()) {
     record.set_refusal(request.set_refusal().refusal());

@@ -100,8 +100,13 @@ void remove_layers(proto::VolumeRecord& record,
       std::max(record.converted_block_count(), transition.converted_block_count()));
   record.set_converted_object_block_count(
       std::max(record.converted_object_block_count(), transition.converted_object_block_count()));
+  if (transition.has_conversion_pass() &&
+      transition.conversion_pass().end_block() >= record.conversion_pass().end_block()) {
+    *record.mutable_conversion_pass() = transition.conversion_pass();
+  }
   if (transition.removes_legacy_layer()) {
     record.clear_legacy_layer();
+    record.clear_conversion_pass();
   }
   if (transition.removes_parent() && record.has_parent()) {
     record.mutable_released_parent()->set_volume_id(record.parent().volume_id());
@@ -109,6 +114,7 @@ void remove_layers(proto::VolumeRecord& record,
     record.clear_parent();
     record.clear_image();
     record.clear_parent_name();
+    record.clear_parent_generations();
     record.clear_should_flatten();
   }
 }

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "metadata/lease/lease_transitions.h"
-#include "support/checkers/targets/target_check.h"
 #include "support/cluster/scripted_fixture.h"
 
 namespace twinblk {
@@ -176,8 +175,7 @@ TEST_F(LostVolumeDeletionTest, SourceOfADeletedImageIsFreedWithARolledBackRoot) 
   deletion.set_name("image");
   ASSERT_OK(call_manager(&Manager::delete_image, deletion));
   simulator->run_for(60s);
-  expect_at_most("leaked_volume_count", cluster->count_stored_bytes() > 0 ? 1 : 0, 0,
-                 ExpectedFailure{.regression_limit = 1});
+  EXPECT_EQ(cluster->count_stored_bytes(), 0);
 }
 
 }  // namespace

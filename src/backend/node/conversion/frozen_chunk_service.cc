@@ -122,6 +122,23 @@ Future<> FrozenChunkService::free_converted_chunks() {
   }
 }
 
+Future<Status> FrozenChunkService::free_chunks(SharedDrive& shared, std::uint64_t object_id,
+                                               BlockRange blocks) {
+  std::vector<Future<Status>> releases;
+  if (shared.is_unchanged) {
+    for (const BlockRange& pages : shared.store->list_slot_pages(object_id, blocks)) {
+      if (shared.drive.get_state().is_page_excluded(pages.first)) {
+        releases.push_back(shared.drive.release_pages(pages));
+      }
+    }
+  }
+  for (Future<Status>& release : releases) {
+    const Status status = co_await release;
+    CO_RETURN_IF_ERROR(status);
+  }
+  co_return Status();
+}
+
 Future<Result<bool>> FrozenChunkService::apply_progress(SharedDrive& shared) {
   proto::GetConversionProgressRequest request;
   request.set_map_id(shared.map_id);
@@ -139,22 +156,20 @@ Future<Result<bool>> FrozenChunkService::apply_progress(SharedDrive& shared) {
   for (int index = 0; index < count; ++index) {
     const std::uint64_t object_id = request.object_ids(index);
     const std::uint64_t block_count = progress->converted_block_counts(index);
-    std::vector<Future<Status>> releases;
-    if (shared.is_unchanged && block_count > freed_counts[object_id]) {
-      for (const BlockRange& pages : shared.store->list_slot_pages(object_id, block_count)) {
-        if (shared.drive.get_state().is_page_excluded(pages.first)) {
-          releases.push_back(shared.drive.release_pages(pages));
-        }
-      }
-    }
-    for (Future<Status>& release : releases) {
-      const Status status = co_await release;
+    if (block_count > freed_counts[object_id]) {
+      const BlockRange blocks{0, block_count};
+      const Status status = co_await free_chunks(shared, object_id, blocks);
       CO_RETURN_IF_ERROR(status);
     }
     freed_counts[object_id] = block_count;
     if (block_count == kAllBlocks) {
       freed_counts.erase(object_id);
     }
+  }
+  for (const proto::ConversionProgress::ConvertedRange& range : progress->converted_ranges()) {
+    const BlockRange blocks{range.first_block(), range.block_count()};
+    const Status status = co_await free_chunks(shared, range.object_id(), blocks);
+    CO_RETURN_IF_ERROR(status);
   }
   // Until then, the metadata tells which blocks of any object are unwritten.
   if (!progress->is_finished() || !freed_counts.empty()) {

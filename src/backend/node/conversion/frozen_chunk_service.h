@@ -41,6 +41,8 @@ class FrozenChunkService {
   Future<Result<Message<proto::FrozenBlocks>>> read_chunk(proto::ReadFrozenChunkRequest request);
   // Returns true once the drive has all of its pages.
   Future<Result<bool>> apply_progress(SharedDrive& shared);
+  static Future<Status> free_chunks(SharedDrive& shared, std::uint64_t object_id,
+                                    BlockRange blocks);
 
   stripe::ServerContext& context_;
   std::list<SharedDrive> drives_;

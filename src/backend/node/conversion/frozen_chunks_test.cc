@@ -462,6 +462,16 @@ TEST_F(FrozenChunksTest, DriveUsesOnlyTheChunksThatAreReportedConverted) {
   EXPECT_EQ(read_blocks({0, 1}), "freed");
   EXPECT_EQ(read_blocks({63, 2}), ".b");
 
+  proto::ConversionProgress::ConvertedRange& range = *progress.add_converted_ranges();
+  range.set_object_id(layer.object_id());
+  range.set_first_block(65);
+  range.set_block_count(1000);
+  fill_drives();
+  EXPECT_EQ(read_blocks({64, 1}), "b");
+  range.set_first_block(64);
+  fill_drives();
+  EXPECT_EQ(read_blocks({64, 1}), "freed");
+
   progress.set_converted_block_counts(0, kAllBlocks);
   fill_drives();
   EXPECT_EQ(servers[0].drive->get_state().get_excluded_page_count(), 0);

@@ -105,10 +105,13 @@ class RecordCollector {
         found.record->record.number < end_number &&
         !records_.contains(found.record->record.number)) {
       use_ordinals(*found.record);
+      last_sequence_ = std::max(last_sequence_, found.record->record.sequence);
       const std::uint64_t number = found.record->record.number;
       records_.emplace(number, std::pair(id, *std::move(found.record)));
     }
   }
+
+  Sequence get_last_sequence() const { return last_sequence_; }
 
   // `ends_in_gap` is true if the record that follows all those of add_stripe() is missing.
   std::vector<LoadedCommitRecord> take_records(bool ends_in_gap) {
@@ -158,7 +161,8 @@ class RecordCollector {
   std::map<std::uint64_t, std::pair<StripeId, LoadedCommitRecord>> records_;  // By number.
   std::vector<StripeDescriptor> data_stripes_;                                // Newest first.
   absl::flat_hash_set<Ordinal> used_ordinals_;
-  Epoch last_epoch_{};  // Of the last record in output_.
+  Sequence last_sequence_{};  // Of records_.
+  Epoch last_epoch_{};        // Of the last record in output_.
   std::vector<LoadedCommitRecord> output_;
 };
 
@@ -179,7 +183,7 @@ Future<Result<std::optional<Checkpoint>>> search_checkpoint(StripeStore& store) 
 
 Future<Result<std::vector<LoadedCommitRecord>>> search_records(
     StripeStore& store, const Checkpoint& checkpoint, std::vector<LoadedCommitRecord> known_records,
-    std::optional<StripeId> last_id) {
+    std::optional<StripeId> last_id, Sequence destaged_sequence) {
   RecordCollector collector(checkpoint, std::move(known_records));
   const auto is_selected = [&](const ListedStripe& stripe) {
     return !checkpoint.watermark.covers_stripe(stripe.id) && (!last_id || stripe.id <= *last_id);
@@ -191,7 +195,8 @@ Future<Result<std::vector<LoadedCommitRecord>>> search_records(
       });
   const Status status = co_await visit;
   CO_RETURN_IF_ERROR(status);
-  co_return collector.take_records(/*ends_in_gap=*/last_id.has_value());
+  co_return collector.take_records(/*ends_in_gap=*/last_id ||
+                                   collector.get_last_sequence() < destaged_sequence);
 }
 
 }  // namespace twinblk::stripe

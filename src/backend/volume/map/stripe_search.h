@@ -15,9 +15,10 @@ Future<Result<std::optional<Checkpoint>>> search_checkpoint(StripeStore& store);
 
 // Returns what follows `checkpoint`, oldest first: the commit records that the drives store, and
 // then `known_records`. A record without a number stands for a data stripe whose own record is
-// missing. Stripes above `last_id` are uncommitted; without it, those above the last record are.
+// missing. Stripes above `last_id` are uncommitted; without it, those above the last record are,
+// unless the records end before `destaged_sequence`.
 Future<Result<std::vector<LoadedCommitRecord>>> search_records(
     StripeStore& store, const Checkpoint& checkpoint, std::vector<LoadedCommitRecord> known_records,
-    std::optional<StripeId> last_id);
+    std::optional<StripeId> last_id, Sequence destaged_sequence);
 
 }  // namespace twinblk::stripe

@@ -332,6 +332,16 @@ TEST_F(DamagedMapTest, RemainingStateOmitsTheBlocksOfARevertToALostSnapshot) {
   EXPECT_THAT(read_remains(*open_remains(), {50, 2}), ElementsAre(10, 12));
 }
 
+TEST_F(DamagedMapTest, StripesOfALostLastRecordCountIfTheLogIsTrimmedBeyondTheOthers) {
+  write_blocks({0, 10}, 10);
+  write_blocks({0, 70}, 11);
+  const Sequence trim_sequence = get_volume().get_commit_state().destaged_sequence;
+  holder.reset();
+  lose_last_record();
+  EXPECT_THAT(read_remains(*open_remains({}), {0, 10}), Each(10));
+  EXPECT_THAT(read_remains(*open_remains({.trim_sequence = trim_sequence}), {0, 63}), Each(11));
+}
+
 // Collection, reverts and crashes leave stripes whose blocks are not current.
 TEST_F(DamagedMapTest, StripesAloneYieldTheContentsAtAnyTime) {
   constexpr BlockRange kRange{0, 600};

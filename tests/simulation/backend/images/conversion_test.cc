@@ -6,7 +6,6 @@
 #include "manager/store/image_table.h"
 #include "metadata/manager_client.h"
 #include "rpc/rpc_server.h"
-#include "support/checkers/targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -175,8 +174,19 @@ TEST_F(ConversionTest, ChunksAfterALostBlockAreFreed) {
   has_lost_block = true;
   convert_image();
   ASSERT_THAT(read_chunk_indexes, testing::Contains(3));
-  expect_at_least("is_any_chunk_released", is_object_released(unlisted_id) ? 1 : 0, 1,
-                  ExpectedFailure{.regression_limit = 0});
+  const proto::ConversionProgress progress = get_progress(unlisted_id);
+  EXPECT_EQ(progress.converted_block_counts(0), 0);
+  ASSERT_EQ(progress.converted_ranges_size(), 1);
+  EXPECT_EQ(progress.converted_ranges(0).first_block(), 1);
+  EXPECT_EQ(progress.converted_ranges(0).block_count(), 4 * kChunkBlockCount - 1);
+}
+
+TEST_F(ConversionTest, UnreadableBlockThatIsNotConvertedIsReported) {
+  has_lost_block = true;
+  convert_image();
+  const auto status = simulator.run_until_ready(cluster->get_status());
+  EXPECT_THAT(status->problems(),
+              testing::Contains(testing::ContainsRegex("unconverted blocks.*snapshots")));
 }
 
 TEST_F(ConversionTest, UnlistedReplicaOfARestoredMapCountsOnlyOnceTheListedNodesAreRemoved) {

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "clone_fixture.h"
-#include "support/checkers/targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -49,6 +48,8 @@ class LostBlockReportTest : public CloneFixture {
     apply_command(&Manager::destage_volume, name);
   }
 
+  void delete_snapshot(const std::string& name) { apply_command(&Manager::delete_snapshot, name); }
+
   std::string get_health() {
     simulator.run_for(10s);
     return simulator.run_until_ready(cluster->get_status())->health();
@@ -57,8 +58,8 @@ class LostBlockReportTest : public CloneFixture {
 
 TEST_F(LostBlockReportTest, InheritedBlockIsReportedUntilItIsOverwritten) {
   create_damaged_snapshot();
-  ASSERT_EQ(get_health(), "ok");
   attach_new_clone("clone", "source@damaged");
+  delete_snapshot("source@damaged");
   EXPECT_EQ(get_health(), "critical");
   EXPECT_EQ(apply_command(&Manager::check_volume, "clone").lost_block_count(), 1);
   auto request = make_request<admin::v1::SalvageVolumeRequest>("clone");
@@ -75,10 +76,33 @@ TEST_F(LostBlockReportTest, CloneThatWasNeverAttachedIsReported) {
   create_damaged_snapshot();
   ASSERT_OK(get_status(
       run_command(&Manager::create_volume, make_clone_request("clone", "source@damaged"))));
-  const bool is_in_health = get_health() == "critical";
-  const bool is_in_check = !apply_command(&Manager::check_volume, "clone").is_consistent();
-  expect_at_least("reporting_command_count", (is_in_health ? 1 : 0) + (is_in_check ? 1 : 0), 2,
-                  ExpectedFailure{.regression_limit = 1});
+  delete_snapshot("source@damaged");
+  EXPECT_EQ(get_health(), "critical");
+  EXPECT_THAT(apply_command(&Manager::show_volume, "clone").problem(), HasSubstr("offset_bytes=0"));
+  EXPECT_FALSE(apply_command(&Manager::check_volume, "clone").is_consistent());
+  delete_volume("clone");
+  EXPECT_EQ(get_health(), "ok");
+}
+
+TEST_F(LostBlockReportTest, BlockThatOnlyASnapshotHasIsReportedUntilThatIsDeleted) {
+  create_damaged_snapshot();
+  create_snapshot("source@intact");
+  EXPECT_EQ(get_health(), "critical");
+  EXPECT_THAT(apply_command(&Manager::show_volume, "source").problem(),
+              HasSubstr("source@damaged"));
+  delete_snapshot("source@damaged");
+  EXPECT_EQ(get_health(), "ok");
+}
+
+TEST_F(LostBlockReportTest, BlockThatOnlyAnImageHasIsReportedUntilThatIsDeleted) {
+  start_cluster({0, 64});
+  write_corrupt_blocks(1);
+  apply_command(&Manager::destage_volume, "source");
+  create_image("base");
+  delete_volume("source");
+  EXPECT_EQ(get_health(), "critical");
+  apply_command(&Manager::delete_image, "base");
+  EXPECT_EQ(get_health(), "ok");
 }
 
 TEST_F(LostBlockReportTest, BlockThatARevertBringsBackIsReported) {
@@ -87,6 +111,7 @@ TEST_F(LostBlockReportTest, BlockThatARevertBringsBackIsReported) {
   auto request = make_request<admin::v1::RevertVolumeRequest>("source");
   request.set_snapshot_name("damaged");
   ASSERT_OK(get_status(run_command(&Manager::revert_volume, request)));
+  delete_snapshot("source@damaged");
   EXPECT_EQ(get_health(), "critical");
 }
 

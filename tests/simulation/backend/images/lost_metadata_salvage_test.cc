@@ -3,7 +3,6 @@
 #include "backend/root/root_client.h"
 #include "journal_loss_fixture.h"
 #include "manager/placement/table_store.h"
-#include "support/checkers/targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -191,11 +190,34 @@ TEST_F(LostMetadataSalvageTest, SnapshotBeforeTheLostRecordCanBeAttachedAndClone
   ASSERT_NO_FATAL_FAILURE(corrupt_last_commit_record());
   restart_owner();
   simulator.run_for(20s);
-  const bool is_attached = attach_snapshot("source@old").is_ok();
-  const bool is_cloned =
-      run_command(&Manager::create_volume, make_clone_request("clone", "source@old")).is_ok();
-  expect_at_least("working_command_count", (is_attached ? 1 : 0) + (is_cloned ? 1 : 0), 2,
-                  ExpectedFailure{.regression_limit = 1});
+  ASSERT_OK(attach_snapshot("source@old"));
+  ASSERT_OK(
+      get_status(run_command(&Manager::create_volume, make_clone_request("clone", "source@old"))));
+  attach_volume("clone", "host1");
+  EXPECT_EQ(read_blocks("clone", {0, 64}), 1);
+}
+
+TEST_F(LostMetadataSalvageTest, CloneOfALostMapKeepsItsSnapshotAfterTheMapReturns) {
+  start_cluster({0, 64});
+  create_snapshot("source@old");
+  write_blocks("source", {0, 64}, 2);
+  write_checkpoint();
+  write_blocks("source", {11, 1}, 3);
+  apply_command(&Manager::destage_volume, "source");
+  ASSERT_NO_FATAL_FAILURE(corrupt_last_commit_record());
+  restart_owner();
+  simulator.run_for(20s);
+  ASSERT_OK(
+      get_status(run_command(&Manager::create_volume, make_clone_request("clone", "source@old"))));
+  repair_pages(read_source_root().last_commit().last_page_checksum());
+  simulator.run_for(20s);
+  ASSERT_EQ(read_blocks("source", {11, 1}), 3);
+  delete_volume("source");
+  simulator.run_for(30s);
+  attach_volume("clone", "host1");
+  EXPECT_EQ(read_blocks("clone", {0, 64}), 1);
+  delete_volume("clone");
+  expect_nothing_leaked();
 }
 
 TEST_F(LostMetadataSalvageTest, SnapshotOfALostCheckpointIsRefused) {
@@ -407,7 +429,8 @@ TEST_F(LostMetadataSalvageTest, CopyHasTheBlocksOfALostCheckpoint) {
 // Each stripe of the code 3+3 loses three units, which include its last page for some.
 TEST_F(LostMetadataSalvageTest, CopyHasTheCodedStripesOfADestroyedRoot) {
   constexpr std::uint64_t kStripeCount = 8;
-  constexpr std::uint64_t kStripeBlockCount = 192;  // A remainder would be a replicated stripe.
+  // One record. The remainder of a longer write could become a replicated stripe, and be lost.
+  constexpr std::uint64_t kStripeBlockCount = 64;
   options.storage_count = 6;
   options.cache_size_bytes = 512 * kMiB;  // Each write then becomes one stripe.
   start_cluster({0, 64});
@@ -449,6 +472,33 @@ TEST_F(LostMetadataSalvageTest, CloneOfALostCheckpointIsSalvagedAndFlattened) {
   attach_volume("copy", "host1");
   EXPECT_EQ(read_blocks("copy", {0, 10}), 1);
   EXPECT_EQ(read_blocks("copy", {10, 4}), 2);
+}
+
+TEST_F(LostMetadataSalvageTest, CopyOfACloneHasItsSnapshotOfALostCheckpointAndNoLaterWrite) {
+  start_cluster({0, 64}, kMiB);
+  create_snapshot("source@first");
+  write_blocks("source", {1, 1}, 2);
+  create_snapshot("source@second");
+  attach_new_clone("clone", "source@second");
+  write_blocks("clone", {2, 1}, 3);
+  write_blocks("source", {0, 4}, 4);
+  apply_command(&Manager::detach_volume, "source");
+  simulator.run_for(10s);
+  corrupt_pages(read_source_root().checkpoint().last_page_checksum());
+  restart_cluster([] {});
+  simulator.run_for(10s);
+  auto request = make_request<admin::v1::SalvageVolumeRequest>("clone");
+  request.set_target_name("copy");
+  const Result<admin::v1::Volume> copy = run_command(&Manager::salvage_volume, request);
+  ASSERT_OK(copy.get_status());
+  EXPECT_TRUE(copy->has_outdated_blocks());
+  EXPECT_THAT(list_unreadable_ranges(*copy), ElementsAre(BlockRange{0, 2}, BlockRange{3, 253}));
+  attach_volume("copy", "host1");
+  for (const std::uint64_t block : {0U, 1U, 2U}) {
+    EXPECT_EQ(read_blocks("copy", {block, 1}), block + 1);
+  }
+  EXPECT_EQ(read_blocks("copy", {3, 61}), 1);
+  EXPECT_EQ(read_blocks("copy", {64, 64}), 0);
 }
 
 TEST_F(LostMetadataSalvageTest, CopyOfADestroyedRootIsOutdatedIfTheEndOfItsLogIsSilent) {
