@@ -15,6 +15,10 @@ copies etcd's sockets with `pidfd_getfd` and shuts the accepted ones down. Where
 **Wrong guess.** The first version copied every descriptor. Closing the copy of the node's lock file released the supervisor's own record lock, and
 `cluster status` took the member for stopped.
 
+**Found afterwards** by an independent tester (a model), whose part was the metadata. After a loss of etcd, a revoked manager that still ran took every
+`metadata restore`, to which no node reported (`revoked_manager_captures_restore.py`). A manager that knows of its revocation now answers no operator. An etcd
+member of 4020294 ignores the list, and nothing shows a member's release (`revoked_manager_keeps_previous_etcd.py`), so the upgrade restarts the members.
+
 **Rejected.** etcd's users and roles would have to be enabled during a rolling upgrade, and a manager needs the root role for its maintenance.
 
 **Tests.** `test_manager_revocation.py`, and `ManagerIsRevokedOnlyWithASerialNumber`.

@@ -10,6 +10,7 @@
 
 #include "base/synchronization.h"
 #include "io/tls/peer_revocations.h"
+#include "io/tls/revocation_list.h"
 #include "manager/api/audit_log.h"
 #include "manager/api/error_codes.h"
 #include "manager/api/operator_roles.h"
@@ -157,9 +158,10 @@ Future<Result<api::GetLivenessResponse>> answer_liveness_probe(
 
 class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackService {
  public:
-  GrpcAdminServer(UringEventLoop& loop, Manager& manager, LogFlush flush_log)
+  GrpcAdminServer(UringEventLoop& loop, Manager& manager, PeerIdentity identity, LogFlush flush_log)
       : loop_(loop),
         manager_(manager),
+        identity_(std::move(identity)),
         flush_log_(std::move(flush_log)),
         calls_(std::make_shared<CallTable>(loop)) {}
 
@@ -217,6 +219,8 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
   Future<Status> run_method(Method method, const Context* context, const Request* request,
                             Response* response, Caller caller, bool is_query) {
     if (!kIsLivenessProbe<Request>) {
+      // An emptied etcd accepts a revoked manager, but no node would report to its restore.
+      CO_RETURN_IF_ERROR(check_revocation(identity_));
       const Status status =
           co_await manager_.synchronize_revocations(is_query, get_operation_timeout(*context));
       CO_RETURN_IF_ERROR(status);
@@ -349,6 +353,7 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
 
   EventLoop& loop_;
   Manager& manager_;
+  PeerIdentity identity_;  // The manager's own.
   LogFlush flush_log_;
   std::shared_ptr<CallTable> calls_;
   std::unique_ptr<grpc::Server> server_;
@@ -375,7 +380,10 @@ Result<std::unique_ptr<AdminServer>> start_admin_server(UringEventLoop& loop, Ma
                                                         const TlsOptions& tls, LogFlush flush_log) {
   const Result<GrpcCredentials> credentials = load_grpc_credentials(tls);
   RETURN_IF_ERROR(credentials);
-  auto server = std::make_unique<GrpcAdminServer>(loop, manager, std::move(flush_log));
+  const auto certificate = read_certificate_description(tls.certificate_path);
+  RETURN_IF_ERROR(certificate);
+  auto server =
+      std::make_unique<GrpcAdminServer>(loop, manager, certificate->identity, std::move(flush_log));
   RETURN_IF_ERROR(server->start(*credentials, listen_address));
   return server;
 }

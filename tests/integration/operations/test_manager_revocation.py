@@ -1,5 +1,6 @@
 """The revocation of managers and etcd members, whose certificates etcd accepts too."""
 
+import shutil
 import socket
 import ssl
 import tomllib
@@ -7,6 +8,7 @@ import tomllib
 from local_cluster import MIB, LocalCluster, wait_until
 from nbd_client import connect_nbd
 from test_access_control import connect_as, is_closed_within
+from test_ended_access import has_stored_revocation
 
 
 def connect_to_etcd(cluster: LocalCluster, client: str, address_key: str) -> ssl.SSLSocket:
@@ -62,7 +64,27 @@ def test_manager_can_be_revoked(unstarted_cluster: LocalCluster) -> None:
     cluster.run("certificate", "reinstate", "manager0")
     assert cluster.run_json("certificate", "list-revoked") == []
     cluster.wait_until_healthy()
-    assert is_accepted_by_etcd(cluster, "manager0", "client_address")
+    wait_until(lambda: is_accepted_by_etcd(cluster, "manager0", "client_address"), "acceptance")
+
+
+def test_revoked_manager_leaves_a_restore_to_another(unstarted_cluster: LocalCluster) -> None:
+    cluster = unstarted_cluster
+    cluster.start("--managers", 2)
+    volume = cluster.create_volume(MIB)
+    backup_path = cluster.directory / "backup"
+    cluster.run("metadata", "backup", backup_path)
+    revoke_node(cluster, "manager0")
+    # Its watch may have been closed first, so it gets a copy of the list.
+    wait_until(lambda: has_stored_revocation(cluster, "manager1", "manager0/"), "it is stored")
+    cluster.kill_nodes(["etcd0", "manager0"])
+    shutil.copy(cluster.directory / "manager1/state-manager1/revocations.pb",
+                cluster.directory / "manager0/state-manager0")
+    cluster.erase_data_directory("etcd0")
+    cluster.start_node("etcd0")
+    cluster.start_node("manager0")
+    cluster.run("metadata", "restore", backup_path)
+    assert volume.get_report()["name"] == volume.name
+    wait_until(lambda: not is_accepted_by_etcd(cluster, "manager0", "client_address"), "refusal")
 
 
 def test_certificate_of_an_etcd_member_can_be_revoked(unstarted_cluster: LocalCluster) -> None:
