@@ -8,6 +8,17 @@
 namespace twinblk {
 namespace {
 
+using LogEpochs = std::map<std::uint64_t, std::uint64_t>;  // By volume id.
+
+// The order of a Protobuf map is unspecified.
+LogEpochs sort_log_epochs(const proto::StoredObjects& objects) {
+  return {objects.log_epochs().begin(), objects.log_epochs().end()};
+}
+
+bool is_log_ahead(const proto::VolumeRecord& volume, std::uint64_t log_epoch) {
+  return log_epoch > volume.epoch() && !is_unverified(volume);
+}
+
 // Returns an empty string if the cache has everything.
 std::string find_lost_object(const MetadataCache& cache, const proto::StoredObjects& objects) {
   const auto cluster =
@@ -18,13 +29,9 @@ std::string find_lost_object(const MetadataCache& cache, const proto::StoredObje
   if (is_unallocated(objects.max_root_volume_id())) {
     return fmt::format("the root of volume_id={}", objects.max_root_volume_id());
   }
-  // The order of a Protobuf map is unspecified.
-  const std::map<std::uint64_t, std::uint64_t> epochs(objects.log_epochs().begin(),
-                                                      objects.log_epochs().end());
-  for (const auto& [volume_id, epoch] : epochs) {
+  for (const auto& [volume_id, epoch] : sort_log_epochs(objects)) {
     const proto::VolumeRecord* volume = cache.find_volume(volume_id);
-    if (volume != nullptr ? epoch > volume->epoch() && !is_unverified(*volume)
-                          : is_unallocated(volume_id)) {
+    if (volume != nullptr ? is_log_ahead(*volume, epoch) : is_unallocated(volume_id)) {
       return fmt::format("the log of volume_id={} at epoch={}", volume_id, epoch);
     }
   }
@@ -35,6 +42,17 @@ std::string find_lost_object(const MetadataCache& cache, const proto::StoredObje
 
 Future<Status> verify_stored_objects(ManagerContext& context, std::string node_name,
                                      proto::StoredObjects objects) {
+  // A read puts the record into the cache, so a watch that lags does not delay the host's start.
+  const LogEpochs epochs = sort_log_epochs(objects);
+  for (const auto& [volume_id, epoch] : epochs) {
+    const proto::VolumeRecord* volume = context.cache.find_volume(volume_id);
+    if (volume != nullptr && is_log_ahead(*volume, epoch)) {
+      const Result<proto::VolumeRecord> current = co_await context.records.read_volume(volume_id);
+      if (!current.is_ok() || is_log_ahead(*current, epoch)) {
+        break;
+      }
+    }
+  }
   if (find_lost_object(context.cache, objects).empty()) {
     co_return Status();
   }
