@@ -40,14 +40,39 @@ during a step that would soon have stopped it. Real overload of a host's back th
 | Spacing in proportion to the step's age | Misaligned zeroing got 0.83 |
 | Parts of 128 KiB on a queued path | `StorageCpuOverloadTest` got 0.25 to 0.42, and `HostCpu`'s small volumes 0.68 |
 
+## The overloaded backend
+
+Its small volumes made 25 commits a second of three blocks each, and its large ones were held at their paid rates. Their budgets hold about 0.4 s of the paid rate, and on a
+saturated backend 86% of such a budget was the reserve for a node's failure, which it cannot cover anyway. That reserve now shrinks between 1 s and 0.5 s of the paid rate.
+
+| `OverloadTest/Backend` | Goodput, seeds 1 to 4 | Of the peak | Seeds that miss |
+|---|---|---|---|
+| Before | 6,120 to 6,410 | 0.85 to 0.95 | 3 of 4 |
+| Steady at 56% of the budget | 6,480 to 7,260 | 0.87 to 1.04, mean 0.98 | 1 of 20; 12 were not used for tuning |
+| At 70% | 6,480 to 7,190 | 0.89 to 1.06 | 2 of 16, one by a window of 0.88 |
+
+The remaining spread is the reference's. Its volumes merge at the same time, so one second delivers 5,300 to 9,700, and its first sample precedes any collection of garbage.
+
+| Tried and dropped | Result |
+|---|---|
+| At least 150 ms between the commits of a writer below its paid rate | Half as many commits and the same goodput, since admission was the limit. With the fix it changed nothing |
+| A smaller reserve for every budget | The ratio rose to 1.0 only because the peak fell, and budgets of 3 s used 0.81 of the drives |
+| Collection is deferred while the drives have a price | 3% more goodput |
+| Merges start at 20 undersized stripes instead of 8 | 4% more goodput, but windows of 0.35 to 0.7 |
+| Spans of half or three quarters of a small budget | `HostCpu`'s windows stayed at 0.24 to 0.55 |
+
+In `HostCpu`, no commit waits for a limit. All volumes merge at once for 2 s, and a commit of 111 blocks then takes up to 380 ms of the shared thread instead of 85.
+
+`backend_latency` recurred for a writer that got its paid rate. It is now reported only below that rate, and `LatencyReportTest` passes.
+
 ## Open
 
-These miss with some seeds. Those that pass with the default seed keep their strict assertions. The backend's goodput, the export, the cache device, both utilizations, the latency report and the
+These miss with some seeds. Those that pass with the default seed keep their strict assertions. The backend's goodput, the export, the cache device, both utilizations and the
 equal weights have a second test with a seed that misses, as an expected failure.
 
 | Test | Worst value | Cause |
 |---|---|---|
-| `OverloadTest/Backend`, goodput of 0.9 | 0.85, as before; about 3 of 5 seeds | The drives are saturated, half by merges. The reference is the better of two seconds, and ranges from 6,000 to 8,200 |
+| `OverloadTest/Backend`, goodput of 0.9 | 0.87, with 1 of 20 seeds | See above |
 | `CacheDeviceOverloadTest` | 0.59, with 1 of 29 seeds | Collection at a zero price delays small budgets' commits, probably in the host's thread |
 | `TenantsKeepTheirPaidRatesBesideLargeReadsOfAnExport` | 0.86 | Not traced |
 | `GoodputReturnsAfterFaults` | One case of three | Its goodput is 0.35 of the peak, and writers with 10 paid IOPS can stop |
@@ -55,4 +80,3 @@ equal weights have a second test with a seed that misses, as an expected failure
 | `RebuildProgresses*`, `ReservationsHoldWhileOneNodeHasHalfItsSpeed/Mixed`, `WeightTest` | 0.84; just below 0.9; 11% | Not traced |
 | `EqualWeightsGetEqualRates*` | 1.96 | The seed chooses the drives, and a reader pays the prices of those that it uses |
 | `SpareCapacityFollowsWeightsWithABudgetOfThreeSeconds` | A utilization of 0.83 with seed 7, which passed before | Not traced |
-| `BudgetTooSmallForSyncLatencyIsReported` | The report recurs over 5 s after the slow syncs, with 5 of 14 seeds | Not traced |

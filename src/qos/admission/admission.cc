@@ -30,6 +30,11 @@ constexpr double kMinReserveSeconds = 2;
 // The part of the whole budget over which a writer slows to its destage rate.
 constexpr double kMinPacingRange = 0.04;
 constexpr double kMinBurstFraction = 0.2;
+// A budget below this much of the paid rate covers no failure, and what its reserve leaves would
+// not hold the commits in progress. So the reserve shrinks, until half of that time.
+constexpr double kMinUsefulBudgetSeconds = 1;
+// The rest absorbs the commits that wait for maintenance.
+constexpr double kUnreservedBurstFraction = 0.8;
 // Reads keep a tenth of the backend rate, so writes at the whole paid rate would use up that
 // reserve.
 constexpr double kMaxReadShare = 0.2;
@@ -95,7 +100,11 @@ double DirtyUsage::get_burst_fraction(std::uint64_t paid_iops) const {
   const bool has_min_reserve = kMinReserveSeconds * fraction_per_second <= 1 - kUndelayedFraction;
   const double steady_fraction =
       std::max(1 - kReserveSeconds * fraction_per_second, has_min_reserve ? kUndelayedFraction : 0);
-  return std::clamp(steady_fraction / kSteadyFraction, kMinBurstFraction, 1.0);
+  const double min_fraction = std::lerp(
+      kMinBurstFraction, kUnreservedBurstFraction,
+      std::clamp((fraction_per_second - 1 / kMinUsefulBudgetSeconds) * kMinUsefulBudgetSeconds, 0.0,
+                 1.0));
+  return std::clamp(steady_fraction / kSteadyFraction, min_fraction, 1.0);
 }
 
 std::optional<TimePoint> WritePacer::get_admission_time(const DirtyUsage& usage,

@@ -245,7 +245,7 @@ TEST_F(PaidRateTest, BudgetBelowOneSecondCoversTheLossOfAStorageNode) {
   simulator_.run_for(2s);
   cluster_->set_paused(cluster_->get_node("storage0"), true);
   expect_at_least("worst_window", measure_worst_window(2s), kWindowTarget,
-                  ExpectedFailure{.regression_limit = 0.15});
+                  ExpectedFailure{.regression_limit = 0.15, .is_deterministic = false});
 }
 
 TEST(SmallBudgetTest, WritesBelowHalfOfTheBudgetAreNotDelayed) {
@@ -264,6 +264,19 @@ TEST(SmallBudgetTest, WritesBelowHalfOfTheBudgetAreNotDelayed) {
   }
   expect_at_least("undelayed_fraction", usage.get_fill_fraction(kPaidIops), 0.5,
                   ExpectedFailure{.regression_limit = 0.09});
+}
+
+TEST(SmallBudgetTest, BudgetThatCoversNoFailureKeepsNoReserve) {
+  const auto get_burst_fraction = [](std::uint64_t budget_ms) {
+    constexpr std::uint64_t kCostBytes = 2 * kBlockSize;
+    const DirtyUsage usage{.budget_bytes = budget_ms * kPaidIops * kCostBytes / 1000,
+                           .cost_bytes = kCostBytes,
+                           .record_count = 1,
+                           .is_backend_saturated = true};
+    return usage.get_burst_fraction(kPaidIops);
+  };
+  EXPECT_GT(get_burst_fraction(400), 0.75);
+  EXPECT_LT(get_burst_fraction(1500), 0.25);
 }
 
 TEST_F(PaidRateTest, WritersKeepPaidRateOnDevicesWithSlowSyncs) {
@@ -293,8 +306,7 @@ TEST_F(LatencyReportTest, BackendLatencyEndsWithItsCauseWithOtherSeed) {
         static_cast<double>(std::ranges::count(list_throttle_reasons(), "backend_latency"));
     simulator_.run_for(250ms);
   }
-  expect_at_most("reported_fraction", report_count / kSampleCount, 0,
-                 ExpectedFailure{.regression_limit = 0.5, .is_deterministic = false});
+  expect_at_most("reported_fraction", report_count / kSampleCount, 0);
 }
 
 }  // namespace
