@@ -1,7 +1,7 @@
 # Commits wait for a manager to evict a replica
 
 **Found by** an independent tester (a model; part: record), with `writes_wait_for_manager_after_storage_crash`. The earlier script
-`map_change_without_manager` has failed again since the stripe backend. Both are fixed. A first fix lost data, and was removed.
+`map_change_without_manager` has failed again since the stripe backend. That one is fixed. **The first is open: two fixes could lose data, and were removed.**
 
 **Symptom.** With the managers and one storage node down, writes stop once the dirty budget is full. They also stop if only the host has
 learned a root group's new version before the managers failed.
@@ -34,9 +34,9 @@ hole, by reasoning, after one old disk.
 A second look found no way around its price. The managers cannot tell a restart from an old disk. So after any restart of one member while a second is down, the third would have to wait for
 the second or an operator, where it now continues. That trades one wait after two faults for another, at a risk to data, and was not built.
 
-## The second fix
+## The second removed fix
 
-The first one tried to tell from the group's history whether a partial commit might be missing. The second treats that case as a rollback of all
+The first one tried to tell from the group's history whether a partial commit might be missing. The second, in commits fb48c4b6 and 0fe1f14d, treats that case as a rollback of all
 active replicas, which the anchor already detects, and makes the one caller without an anchor wait for every member.
 
 | Rule | Without it, in `RootModelTest` |
@@ -51,17 +51,22 @@ members has every commit that survives anywhere. It also keeps a root lease from
 Readers have no anchor either. A read that sees different roots waits while a member merges, and then reads again, since the members answer at different
 times. A commit that adds a snapshot or changes a reference, a key or a lower layer is never partial, so a stale root differs only in the volume's own blocks.
 
-**Cost.** A command on a volume whose log is unavailable waits while a drive of its root group is absent too. `UpdateRootRequest` has a new field. Storage
-nodes of an earlier release ignore it, and do not count for a partial commit.
+Six new scenarios of the model passed, with 0.6 million states, and so did the script.
 
-**What remains.** Writes still wait if the managers and a node fail while such a commit is due, such as the last one of a flatten. If one holder of a partial commit is
-lost and the other is down for so long that it is replaced, a clone's read of a collected stripe fails instead of waiting for it. Both are by reading.
+**How it failed.** The first commit went to the testers without the host's part of the third rule, and an independent tester (a model) lost a volume again. With that part, these remained:
+
+- A host of release 4020294 has no third rule. If it takes a root lease during a rolling upgrade, it overwrites an upgraded host's partial commit. No host knows that all others are
+  upgraded. A root format that the old release refuses would also stop its ordinary failovers.
+- A replaced drive stays an outgoing member until `drive remove`. Until then, every lease without a log was refused in its groups.
+- A snapshot of an idle volume joins the root with the next commit, which then could not be partial (`writes_wait_after_snapshot_without_managers`).
+
+A third attempt should ship the third rule in one release, and enable partial commits only once the managers have recorded that every host has it.
 
 ## The version that only the holder knows
 
 After 2 s, a holder also sends its commit under the version of its previous root. That skips no member: all active members of that version must answer, and each refuses it once it knows a newer one.
 So it equals the commit of a holder that had not learned the new version. The model check has two scenarios in which a commit may complete under any older version (1.6 million states).
-It may be partial too, for a new version that evicted a member. It does not help an acquisition.
+It does not help if the new version evicted a member, or for an acquisition.
 
-**Tests.** `CommitsContinueUnderAVersionThatOnlyTheHolderKnows` and `CommitsContinueWithoutManagersAndOneKilledServer` failed before. `PartialCommitTest` and six scenarios of
-`RootModelTest` cover the rules.
+**Tests.** `CommitsContinueUnderAVersionThatOnlyTheHolderKnows` failed before. `CommitsContinueWithoutManagersAndOneKilledServer` is an expected failure, which also checks that the
+commit completes once a manager runs.

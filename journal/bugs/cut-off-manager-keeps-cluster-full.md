@@ -15,3 +15,4 @@
 An independent tester (a model; part: core) showed the same with `manager_without_storage_keeps_cluster_full`. That manager has no witness, and kept publishing its last share.
 It now publishes none. A host that gets none asks the next manager, if its share is zero or it has never had one. Otherwise it stays, since the next one may be down.
 `CutOffManagerTest` covers it. Writes still wait while no manager reaches the storage nodes, because a deletion's response has no free space.
+`WritesResumeAfterADiscardWhileNoManagerReachesTheDrives` is an expected failure.

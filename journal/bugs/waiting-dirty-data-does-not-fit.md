@@ -16,6 +16,6 @@ with the later discard helps only if that discard covers the dirty blocks themse
 **What remains.** A manager knows nothing of hosts that have been down since its start or since a fill of 60%. While no manager runs, an idle host keeps its old share
 although another fills the cluster (the script's `--managers`). The volume then waits until another one frees space or a drive is added.
 
-**Test.** `WaitingDataTest.OtherVolumesLeaveSpaceForAHostThatCannotDestage`.
+**Test.** `WaitingDataTest.OtherVolumesLeaveSpaceForAHostThatCannotDestage` fails without the fix. `IdleHostAdmitsOnlyWhatFitsWhileNoManagerRuns` is an expected failure.
 
 **Cost.** Above 60%, each manager asks 50 host shards a second for a report.

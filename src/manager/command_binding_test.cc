@@ -113,8 +113,7 @@ class CommandBindingTest : public ManagerTest {
       const auto volume =
           backend->open_stripe_volume(VolumeId{request.volume_id()}, Epoch{++root_epoch},
                                       read_record(request.volume_id()).root_group_id());
-      const Result<RootState> root =
-          co_await volume->acquire_root(RootVersion(), Sequence(), /*has_latest_anchor=*/true);
+      const Result<RootState> root = co_await volume->acquire_root(RootVersion(), Sequence());
       CO_RETURN_IF_ERROR(root);
       const Result<ChangedRoot> changed = co_await volume->commit_changes(request.changes());
       CO_RETURN_IF_ERROR(changed);

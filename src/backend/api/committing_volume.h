@@ -50,9 +50,7 @@ class CommittingVolume : public BackendVolume {
   // Fences the earlier holders and adopts their root (B4). Fails with kRefused if the root is
   // missing, or older than `anchor` or `trim_sequence` (B5); the call may then be repeated. Any
   // other error of this interface, except from a read, ends the holder's commits.
-  // See RootRequirement for `has_latest_anchor`.
-  virtual Future<Result<RootState>> acquire_root(RootVersion anchor, Sequence trim_sequence,
-                                                 bool has_latest_anchor) = 0;
+  virtual Future<Result<RootState>> acquire_root(RootVersion anchor, Sequence trim_sequence) = 0;
 
   // The following writes belong to a commit that ends at `sequence`. If it is called again before
   // that commit, the caller writes every block of the earlier writes again.

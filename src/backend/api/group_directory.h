@@ -62,9 +62,6 @@ class GroupDirectory {
   // off, so its reports are withheld until its connections have recovered.
   virtual void check_connectivity(DriveId /*drive_id*/) {}
 
-  // False if no manager with a quorum of etcd has answered the latest request_refresh().
-  virtual bool is_manager_available() const { return true; }
-
   // These return null for an unknown id.
   virtual const proto::StripeGroup* find_group(GroupId group_id) const = 0;
   virtual const proto::Drive* find_drive(DriveId drive_id) const = 0;

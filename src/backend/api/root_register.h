@@ -41,9 +41,6 @@ inline std::uint64_t get_layer_features(const proto::Root& root) {
 struct RootRequirement {
   RootVersion anchor;
   Sequence trim_sequence{};  // The root's destaged sequence is at least this.
-  // False if a log that the caller has not read may have a later anchor. The root is then refused
-  // while a member of its group is absent, which may have the only copy of an anchored commit.
-  bool has_latest_anchor = true;
 };
 
 // A replica keeps a pin for this long after its latest renewal.
@@ -75,9 +72,7 @@ class RootRegister {
   virtual Future<Result<proto::Root>> acquire_root(Epoch epoch, RootRequirement requirement) = 0;
 
   // Sets the epoch, the writer id and the next commit number of `root`, and returns it once it is
-  // synced on every in-sync and joining replica. While no manager can evict a silent one, in-sync
-  // replicas in two racks suffice, and only the anchor then detects the rollback of one of them.
-  // It waits while they all lack the previous root.
+  // synced on every in-sync and joining replica. It waits while they all lack the previous root.
   // One call is outstanding at a time. It fails only with kFenced. After a failed or abandoned
   // call, the caller commits and deletes nothing more.
   virtual Future<Result<proto::Root>> commit_root(proto::Root root) = 0;

@@ -83,11 +83,9 @@ class ThreadedCommittingVolume final : public ThreadedVolume<CommittingVolume> {
  public:
   using ThreadedVolume::ThreadedVolume;
 
-  Future<Result<RootState>> acquire_root(RootVersion anchor, Sequence trim_sequence,
-                                         bool has_latest_anchor) override {
-    return get_channel().call<Result<RootState>>([=, slot = get_slot()] {
-      return (*slot)->acquire_root(anchor, trim_sequence, has_latest_anchor);
-    });
+  Future<Result<RootState>> acquire_root(RootVersion anchor, Sequence trim_sequence) override {
+    return get_channel().call<Result<RootState>>(
+        [=, slot = get_slot()] { return (*slot)->acquire_root(anchor, trim_sequence); });
   }
 
   void begin_commit(Sequence sequence) override {

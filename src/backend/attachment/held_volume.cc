@@ -19,14 +19,13 @@ class HeldVolume final : public CommittingVolume {
         root_register_(create_root_register(clients.loop, clients.rpc_client, clients.groups,
                                             options_.volume_id, root_group_id)) {}
 
-  Future<Result<RootState>> acquire_root(RootVersion anchor, Sequence trim_sequence,
-                                         bool has_latest_anchor) override {
+  Future<Result<RootState>> acquire_root(RootVersion anchor, Sequence trim_sequence) override {
     Future<> capability = clients_.capability_fetcher.fetch_missing_capability(
         to_integer(options_.volume_id), to_integer(options_.epoch));
     // I16: the groups are read after the previous holder's log was fenced.
     co_await clients_.groups.read_current_groups();
     co_await capability;
-    options_.requirement = {anchor, trim_sequence, has_latest_anchor};
+    options_.requirement = {anchor, trim_sequence};
     Result<std::unique_ptr<StripeVolume>> volume =
         co_await open_stripe_volume(store_->get_loop(), *store_, *root_register_, options_);
     CO_RETURN_IF_ERROR(volume);

@@ -24,11 +24,9 @@ constexpr Duration kRollbackWarningInterval = 30s;
 constexpr Duration kAllMembersTimeout = 20ms;
 // The replicas usually learn a new version of their group well within this time.
 constexpr Duration kOlderVersionDelay = 2s;
-// A commit waits this long for every member, even if no manager answers.
-constexpr Duration kPartialCommitDelay = 750ms;
 
-// While no replica merges, every authoritative one has each completed commit, so the lowest of
-// their roots is new enough. `responses` has an authoritative one.
+// Every authoritative replica has each completed commit, so the lowest of their roots is new
+// enough. `responses` has an authoritative one.
 const proto::RootSlot& choose_current_slot(const RootResponses& responses) {
   return std::ranges::min_element(responses, {},
                                   [](const auto& response) {
@@ -41,19 +39,6 @@ const proto::RootSlot& choose_current_slot(const RootResponses& responses) {
 // True if a drive that answers no request may return with newer roots.
 bool has_absent_member(const proto::StripeGroup& group) {
   return !list_replicas(group, {proto::GroupMember::EVICTED, proto::GroupMember::OUTGOING}).empty();
-}
-
-// What the managers and the readers of snapshots act on without knowing the log's anchor. A partial
-// commit leaves it unchanged, so that a skipped replica is only stale in the volume's own blocks.
-std::string encode_shared_state(const proto::Root& root) {
-  proto::Root state;
-  state.set_required_features(get_layer_features(root));
-  state.set_closed_generation_count(root.closed_generation_count());
-  state.set_reference_count(root.reference_count());
-  state.set_key_id(root.key_id());
-  *state.mutable_keys() = root.keys();
-  *state.mutable_parent() = root.parent();
-  return state.SerializeAsString();
 }
 
 class ReplicatedRootRegister final : public RootRegister {
@@ -81,21 +66,8 @@ class ReplicatedRootRegister final : public RootRegister {
       is_acquired_ = false;
     }
     while (true) {
-      const proto::StripeGroup group = co_await wait_for_group();
-      const Result<Responses> responses =
-          co_await call_version(group, make_fence(epoch_, writer_id_));
+      const Result<Responses> responses = co_await call_group(make_fence(epoch_, writer_id_));
       CO_RETURN_IF_ERROR(responses);
-      if (responses->empty()) {
-        continue;
-      }
-      if (!requirement.has_latest_anchor && has_absent_member(group)) {
-        COUNT_PROBE("stripe_root.refused_without_anchor");
-        co_return make_error(
-            ErrorCode::kRefused,
-            "volume_id={}: its log is unavailable, and a drive of root group_id={:x} "
-            "that may have a later root is absent; start or remove its node",
-            volume_id_, group_id_);
-      }
       Result<proto::Root> root =
           decode_present_root(std::ranges::max(*responses, {}, &get_response_version).slot());
       CO_RETURN_IF_ERROR(root);
@@ -110,12 +82,10 @@ class ReplicatedRootRegister final : public RootRegister {
       const RootVersion adopted_version = get_root_version(*root);
       const RootVersion version{epoch_, commit_number_};
       const proto::UpdateRootRequest request = make_write(*root, version, writer_id_);
-      const Result<bool> is_stored =
-          co_await write_successor(request, adopted_version, /*may_be_partial=*/false);
+      const Result<bool> is_stored = co_await write_successor(request, adopted_version);
       CO_RETURN_IF_ERROR(is_stored);
       if (*is_stored) {
         is_acquired_ = true;
-        shared_state_ = encode_shared_state(*root);
         co_return root;
       }
     }
@@ -131,10 +101,8 @@ class ReplicatedRootRegister final : public RootRegister {
     const RootVersion predecessor{epoch_, commit_number_};
     const RootVersion version{epoch_, ++commit_number_};
     const proto::UpdateRootRequest request = make_write(root, version, writer_id_);
-    const std::string previous_state = std::exchange(shared_state_, encode_shared_state(root));
-    const bool may_be_partial = shared_state_ == previous_state;
     for (TimePoint warning_time;;) {
-      const Result<bool> is_stored = co_await write_successor(request, predecessor, may_be_partial);
+      const Result<bool> is_stored = co_await write_successor(request, predecessor);
       if (is_stored.get_status().get_code() == ErrorCode::kRefused) {
         co_return Status(ErrorCode::kFenced, std::string(is_stored.get_status().get_message()));
       }
@@ -155,7 +123,7 @@ class ReplicatedRootRegister final : public RootRegister {
 
   // All members must answer, since only that shows that the version is still in use.
   Future<Result<proto::Root>> read_root() override {
-    const Result<Responses> responses = co_await read_all_members(make_read(/*pin_id=*/0));
+    const Result<Responses> responses = co_await call_group(make_read(/*pin_id=*/0));
     CO_RETURN_IF_ERROR(responses);
     co_return decode_present_root(choose_current_slot(*responses));
   }
@@ -195,16 +163,7 @@ class ReplicatedRootRegister final : public RootRegister {
       co_await caller_.loop.sleep_for(kRootRefreshInterval);
       proto::ReadRootRequest request = make_read(/*pin_id=*/0);
       const proto::StripeGroup group = co_await wait_for_group();
-      // Partial commits report the pins while a member is silent.
-      Future<> unpinning = unpinned_version_raised_.wait();
-      Future<Result<Responses>> call = call_version(group, request);
-      if (unpinned_version_ < version) {
-        co_await wait_for_any(call, unpinning);
-      }
-      if (!call.is_ready()) {
-        continue;
-      }
-      const Result<Responses> responses = call.take_value();
+      const Result<Responses> responses = co_await call_version(group, request);
       if (!responses.is_ok()) {
         co_return;  // The lease has ended, so its deletions fail too.
       }
@@ -225,28 +184,11 @@ class ReplicatedRootRegister final : public RootRegister {
   }
 
  private:
-  // A member that a partial commit has skipped gets that root while another member merges.
-  Future<Result<Responses>> read_all_members(proto::ReadRootRequest request) {
-    std::optional<RootVersion> highest_version;
-    bool has_merged = false;  // Before this round, whose members answer at different times.
-    for (Backoff backoff = kReplicaBackoff;;) {
-      Result<Responses> responses = co_await call_group(request);
-      CO_RETURN_IF_ERROR(responses);
-      highest_version = highest_version.value_or(
-          get_response_version(std::ranges::max(*responses, {}, &get_response_version)));
-      if (get_root_version(choose_current_slot(*responses)) >= *highest_version || has_merged) {
-        co_return responses;
-      }
-      has_merged = std::ranges::none_of(*responses, &proto::RootSlotResponse::is_merging);
-      co_await caller_.loop.sleep_for(backoff.take_delay());
-    }
-  }
-
   // A rolled-back root lacks what the reader needs, although a drive that has it may return.
   Future<Result<proto::Root>> read_root_unless_rolled_back(proto::ReadRootRequest request,
                                                            RootVersion known_version) {
     while (true) {
-      const Result<Responses> responses = co_await read_all_members(request);
+      const Result<Responses> responses = co_await call_group(request);
       CO_RETURN_IF_ERROR(responses);
       const proto::RootSlot& slot = choose_current_slot(*responses);
       const proto::StripeGroup& group = *caller_.groups.find_group(group_id_);
@@ -295,9 +237,8 @@ class ReplicatedRootRegister final : public RootRegister {
             version, RootVersion{Epoch{response.pinned_epoch()}, response.pinned_commit_number()});
       }
     }
-    if (!responses.empty() && unpinned_version_ < version) {
-      unpinned_version_ = version;
-      unpinned_version_raised_.notify_all();
+    if (!responses.empty()) {
+      unpinned_version_ = std::max(unpinned_version_, version);
     }
   }
 
@@ -364,8 +305,7 @@ class ReplicatedRootRegister final : public RootRegister {
 
   // Returns false, having stored nothing under the group's version, if all replicas lack
   // `predecessor`. Their drives may then lack its stripes too (B5).
-  Future<Result<bool>> write_successor(proto::UpdateRootRequest request, RootVersion predecessor,
-                                       bool may_be_partial) {
+  Future<Result<bool>> write_successor(proto::UpdateRootRequest request, RootVersion predecessor) {
     proto::UpdateRootRequest conditional = request;
     conditional.set_predecessor_epoch(to_integer(predecessor.epoch));
     conditional.set_predecessor_commit_number(predecessor.commit_number);
@@ -376,17 +316,16 @@ class ReplicatedRootRegister final : public RootRegister {
         CO_RETURN_IF_ERROR(status);
       }
       Future<Result<Responses>> call = call_version(group, conditional);
-      Future<> other_commit;
-      if (is_acquired_) {
-        other_commit = commit_without_manager(group, conditional, may_be_partial);
+      Future<> older_commit;
+      if (is_acquired_ && predecessor_group_.version() < group.version()) {
+        older_commit = commit_under_older_version(conditional);
       }
-      co_await wait_for_any(call, other_commit);
-      if (other_commit.is_ready()) {
+      co_await wait_for_any(call, older_commit);
+      uses_older_version_ = !call.is_ready();
+      if (uses_older_version_) {
         co_return true;
       }
-      other_commit = {};
-      uses_older_version_ = false;
-      uses_partial_commits_ = false;
+      older_commit = {};
       Result<Responses> responses = call.take_value();
       CO_RETURN_IF_ERROR(responses);
       if (responses->empty()) {
@@ -410,67 +349,6 @@ class ReplicatedRootRegister final : public RootRegister {
         co_return true;
       }
     }
-  }
-
-  // Completes once `request` is committed although some member of `group` does not answer.
-  Future<> commit_without_manager(proto::StripeGroup group, proto::UpdateRootRequest request,
-                                  bool may_be_partial) {
-    const bool has_older_version = predecessor_group_.version() < group.version();
-    Future<> older_commit = has_older_version ? commit_under_older_version(request) : Future<>();
-    Future<> partial_commit = may_be_partial ? commit_partially(group, request) : Future<>();
-    Future<> older_partial_commit = has_older_version && may_be_partial
-                                        ? commit_partially(predecessor_group_, request)
-                                        : Future<>();
-    co_await wait_for_any(older_commit, partial_commit, older_partial_commit);
-    uses_older_version_ = older_commit.is_ready();
-    uses_partial_commits_ = !uses_older_version_;
-    if (partial_commit.is_ready()) {
-      record_predecessor(std::move(group));
-    }
-  }
-
-  // Completes once authoritative members in two racks have stored `request`, if no manager answers.
-  // Every fence reaches all members, so such a member has each completed one.
-  Future<> commit_partially(proto::StripeGroup group, proto::UpdateRootRequest request) {
-    request.set_is_partial(true);
-    if (!uses_partial_commits_) {
-      co_await caller_.loop.sleep_for(kPartialCommitDelay);
-    }
-    for (Backoff backoff(kRootRefreshInterval, 1min);;) {
-      while (caller_.groups.is_manager_available()) {
-        co_await caller_.loop.sleep_for(kPartialCommitDelay / 10);
-      }
-      caller_.groups.request_refresh();
-      RootRound round(caller_, relayed_ids_, group, request);
-      Future<> timer = caller_.loop.sleep_for(backoff.take_delay());
-      while (!timer.is_ready()) {
-        Future<> response = round.wait_for_response();
-        co_await wait_for_any(response, timer);
-        if (is_partially_committed(round, group, request)) {
-          COUNT_PROBE("stripe_root.committed_partially");
-          record_pins(round.get_responses(), {epoch_, request.commit_number()});
-          co_return;
-        }
-      }
-    }
-  }
-
-  bool is_partially_committed(const RootRound& round, const proto::StripeGroup& group,
-                              const proto::UpdateRootRequest& request) const {
-    std::set<DriveId> drive_ids;
-    for (std::size_t index = 0; index < round.get_responses().size(); ++index) {
-      const proto::RootSlotResponse& response = round.get_responses()[index];
-      // An earlier release ignores is_partial, and so does not report that it merges.
-      if (response.is_authoritative() && response.is_merging() &&
-          !lacks_predecessor(response.slot(), request)) {
-        drive_ids.insert(round.get_responder_ids()[index]);
-      }
-    }
-    const auto has_stored = [&drive_ids](const proto::GroupMember& member) {
-      return drive_ids.contains(DriveId{member.drive_id()});
-    };
-    return !round.has_failed() &&
-           count_in_sync_racks(group, caller_.groups, has_stored) >= kMinInSyncRootReplicaCount;
   }
 
   // Completes once all active members of the previous commit's version have stored `request`. Only
@@ -585,14 +463,11 @@ class ReplicatedRootRegister final : public RootRegister {
   proto::StripeGroup predecessor_group_;  // The version under which its last root was stored.
   std::uint64_t abandonment_count_ = 0;   // Of its drives at that time.
   bool uses_older_version_ = false;       // The directory had a newer one then.
-  bool uses_partial_commits_ = false;     // That commit skipped a member.
-  std::string shared_state_;              // Of its last root.
   std::set<DriveId> relayed_ids_;
   bool is_acquired_ = false;
   bool has_silent_member_ = false;  // The latest read_snapshot_root() did not wait for some member.
   bool may_be_rolled_back_ = false;
   RootVersion unpinned_version_;  // No reader pins an earlier root.
-  Condition unpinned_version_raised_;
 };
 
 }  // namespace

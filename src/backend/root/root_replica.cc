@@ -76,9 +76,6 @@ void RootReplica::apply_group(const proto::StripeGroup& group) {
   }
   is_merging_ =
       get_state() == proto::GroupMember::IN_SYNC || get_state() == proto::GroupMember::JOINING;
-  // The merges of the new version include the partial commits.
-  partial_volume_ids_.clear();
-  partial_commit_task_ = {};
   version_task_ = {};
   version_task_ = follow_version();
 }
@@ -93,7 +90,7 @@ void RootReplica::describe_replica(proto::DriveStatus& status) const {
   entry.set_stored_bytes(slots_.size() * kRecordOverheadBytes);  // A lower bound.
   entry.set_is_caught_up(persisted_version_ == group_.version() &&
                          caught_up_session_id_ == drive_.get_session_id());
-  entry.set_is_merging(is_merging());
+  entry.set_is_merging(is_merging_);
   const TimePoint now = caller_.loop.get_time();
   for (const auto& [volume_id, refusals] : refusals_) {
     if (now < refusals.last_time + kRefusalLifetime &&
@@ -164,15 +161,7 @@ Future<Result<proto::RootSlotResponse>> RootReplica::update_root(proto::UpdateRo
   // A repetition is written again, because the first write may be unsynced or may have failed.
   SlotList slots;
   *slots.Add() = response->slot();
-  Future<Status> write = merge_slots(slots);
-  if (request.is_partial()) {
-    response->set_is_merging(true);
-    partial_volume_ids_.insert(request.volume_id());
-    if (!partial_commit_task_.is_pending()) {
-      partial_commit_task_ = send_partial_commits();
-    }
-  }
-  const Status status = co_await write;
+  const Status status = co_await merge_slots(slots);
   CO_RETURN_IF_ERROR(status);
   co_return response;
 }
@@ -212,7 +201,7 @@ Result<proto::RootSlotResponse> RootReplica::read_root(const proto::ReadRootRequ
   }
   response.mutable_slot()->set_volume_id(request.volume_id());
   response.set_is_authoritative(is_authoritative());
-  response.set_is_merging(is_merging());
+  response.set_is_merging(is_merging_);
   const TimePoint now = caller_.loop.get_time();
   if (request.pin_id() != 0 && has_root(response.slot())) {
     pins_.renew_pin(request.volume_id(), request.pin_id(), get_root_version(response.slot()), now);
@@ -402,38 +391,6 @@ Future<bool> RootReplica::merge_source(proto::RootReplicaAddress source) {
   }
 }
 
-Future<> RootReplica::repeat_merge_call(proto::MergeRootsRequest request,
-                                        std::vector<proto::RootReplicaAddress> targets) {
-  for (const proto::RootReplicaAddress& target : targets) {
-    *request.mutable_replica() = target;
-    Backoff backoff = kReplicaBackoff;
-    while (true) {
-      const Result<proto::EmptyResponse> response =
-          co_await caller_.call_replica<proto::EmptyResponse>(request);
-      if (response.is_ok()) {
-        break;
-      }
-      co_await caller_.loop.sleep_for(backoff.take_delay());
-    }
-  }
-}
-
-// A joining member gets them from the merges of the version that makes it in sync.
-Future<> RootReplica::send_partial_commits() {
-  while (!partial_volume_ids_.empty()) {
-    const std::set<std::uint64_t> volume_ids = std::exchange(partial_volume_ids_, {});
-    for (const std::uint64_t volume_id : volume_ids) {
-      if (const auto slot = slots_.find(volume_id); slot != slots_.end()) {
-        proto::MergeRootsRequest request;
-        *request.add_slots() = slot->second;
-        Future<> call = repeat_merge_call(std::move(request),
-                                          list_other_members({proto::GroupMember::IN_SYNC}));
-        co_await call;
-      }
-    }
-  }
-}
-
 // The others may all have been rolled back while this drive was away, so it may have the only
 // current roots.
 Future<> RootReplica::hand_over_slots() {
@@ -445,7 +402,18 @@ Future<> RootReplica::hand_over_slots() {
   while (!slots_.empty()) {
     proto::MergeRootsRequest request;
     std::ignore = copy_slots(0, *request.mutable_slots());
-    co_await repeat_merge_call(request, targets);
+    for (const proto::RootReplicaAddress& target : targets) {
+      *request.mutable_replica() = target;
+      Backoff backoff = kReplicaBackoff;
+      while (true) {
+        const Result<proto::EmptyResponse> response =
+            co_await caller_.call_replica<proto::EmptyResponse>(request);
+        if (response.is_ok()) {
+          break;
+        }
+        co_await caller_.loop.sleep_for(backoff.take_delay());
+      }
+    }
     DriveStore::RecordUpdates updates;
     for (const proto::RootSlot& slot : request.slots()) {
       slots_.erase(slot.volume_id());

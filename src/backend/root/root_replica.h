@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <map>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -27,8 +26,7 @@ std::string make_slot_record_key(GroupId group_id, std::uint64_t volume_id);
 // one version. Until then it stores updates, but its answers decide nothing.
 //
 // Under each version it also merges every other active member, since one that returns may have the
-// only current roots. The group is healthy only after that, and after the members that a partial
-// commit has skipped have received its root from this one.
+// only current roots. The group is healthy only after that.
 class RootReplica {
  public:
   // Loads the group's slots. The arguments' references outlive it.
@@ -61,7 +59,6 @@ class RootReplica {
   // UNSPECIFIED unless the group names the drive's current session.
   proto::GroupMember::State get_state() const;
   bool is_authoritative() const;
-  bool is_merging() const { return is_merging_ || partial_commit_task_.is_pending(); }
   Status admit_request(const proto::RootReplicaAddress& address) const;
   // Returns whether more slots follow.
   bool copy_slots(std::uint64_t after_volume_id, SlotList& slots) const;
@@ -75,10 +72,7 @@ class RootReplica {
   Future<> merge_active_members();
   // Returns whether the source was authoritative when the merge began.
   Future<bool> merge_source(proto::RootReplicaAddress source);
-  Future<> repeat_merge_call(proto::MergeRootsRequest request,
-                             std::vector<proto::RootReplicaAddress> targets);
   Future<> hand_over_slots();
-  Future<> send_partial_commits();
   // Replaces the slots of deleted volumes with the drive's ranges.
   Future<> erase_deleted_slots();
 
@@ -94,8 +88,6 @@ class RootReplica {
   std::map<std::uint64_t, proto::RootSlot> slots_;  // By volume id, with the unsynced updates.
   std::map<std::uint64_t, Refusals> refusals_;      // By volume id.
   Future<> version_task_;
-  std::set<std::uint64_t> partial_volume_ids_;  // Their slots have yet to be sent.
-  Future<> partial_commit_task_;
   DeletedVolumes& deleted_volumes_;
   Condition tombstone_stored_;
   Future<> erasure_task_;

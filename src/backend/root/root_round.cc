@@ -136,7 +136,6 @@ Future<> RootRound::call_member(Request request) {
     response_latency_ = caller_.loop.get_time() - start_time;
   }
   responses_.push_back(*std::move(response));
-  responder_ids_.push_back(drive_id);
   last_errors_.erase(drive_id);
   response_arrived_.notify_all();
   if (last_errors_.empty()) {

@@ -37,9 +37,6 @@ class RootRound {
   Future<Result<RootResponses>>& get_result() { return result_; }
   // Those that have arrived.
   const RootResponses& get_responses() const { return responses_; }
-  // The members that have sent them, in the same order.
-  const std::vector<DriveId>& get_responder_ids() const { return responder_ids_; }
-  bool has_failed() const { return has_failed_; }
   Future<> wait_for_response() { return response_arrived_.wait(); }
 
  private:
@@ -62,7 +59,6 @@ class RootRound {
   DriveId witness_id_{};                      // The member that is most likely to answer a ping.
   Duration response_latency_{};               // Of the latest response.
   RootResponses responses_;
-  std::vector<DriveId> responder_ids_;
   bool has_failed_ = false;
   Condition response_arrived_;
   Promise<Result<RootResponses>> promise_;

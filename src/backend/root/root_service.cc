@@ -127,9 +127,7 @@ class RootService final : public ServerService {
     } else if constexpr (std::is_same_v<Request, proto::ListRootsRequest>) {
       response = replica.list_roots(request);
     } else {
-      CO_RETURN_IF_ERROR(check_member(peer, group,
-                                      {proto::GroupMember::OUTGOING, proto::GroupMember::IN_SYNC,
-                                       proto::GroupMember::JOINING}));
+      CO_RETURN_IF_ERROR(check_member(peer, group, {proto::GroupMember::OUTGOING}));
       const Status status = co_await replica.merge_roots(std::move(request));
       CO_RETURN_IF_ERROR(status);
     }

@@ -22,12 +22,10 @@ RootAcquisition::RootAcquisition(LeaseScope& scope)
 }
 
 Future<Result<RootState>> RootAcquisition::acquire_and_revert(RootVersion anchor,
-                                                              Sequence trim_sequence,
-                                                              bool has_latest_anchor) {
+                                                              Sequence trim_sequence) {
   // A later revert ends this lease, and is left to the next.
   const proto::VolumeRecord record = scope_.metadata.get_record();
-  const Result<RootState> root =
-      co_await volume_->acquire_root(anchor, trim_sequence, has_latest_anchor);
+  const Result<RootState> root = co_await volume_->acquire_root(anchor, trim_sequence);
   if (!root.is_ok() || is_unverified(record) ||
       root->destaged_sequence + 1 != Sequence{record.revert().sequence()}) {
     co_return root;
@@ -36,10 +34,9 @@ Future<Result<RootState>> RootAcquisition::acquire_and_revert(RootVersion anchor
   co_return co_await volume_->commit_revert(record.revert().snapshot_id());
 }
 
-Future<> RootAcquisition::run_attempt(RootVersion anchor, Sequence trim_sequence,
-                                      bool has_latest_anchor) {
+Future<> RootAcquisition::run_attempt(RootVersion anchor, Sequence trim_sequence) {
   result_.reset();
-  result_ = co_await acquire_and_revert(anchor, trim_sequence, has_latest_anchor);
+  result_ = co_await acquire_and_revert(anchor, trim_sequence);
   attempt_completed_.notify_all();
 }
 
@@ -50,15 +47,14 @@ void RootAcquisition::add_copy_anchors(const CopyReports& reports) {
   scope_.metadata.raise_root_anchor(anchor_);
 }
 
-Future<Result<RootState>> RootAcquisition::acquire_root(Sequence trim_sequence,
-                                                        bool has_latest_anchor) {
+Future<Result<RootState>> RootAcquisition::acquire_root(Sequence trim_sequence) {
   if (!result_ || !result_->is_ok()) {
     anchor_ = scope_.metadata.get_root_anchor();
   }
   const RootVersion anchor = anchor_;
   trim_sequence = get_min_destaged_sequence(scope_.metadata.get_record(), trim_sequence);
   if (result_ ? result_->get_status().get_code() == ErrorCode::kRefused : !attempt_.is_pending()) {
-    attempt_ = run_attempt(anchor, trim_sequence, has_latest_anchor);
+    attempt_ = run_attempt(anchor, trim_sequence);
   }
   while (!result_) {
     co_await attempt_completed_.wait();

@@ -26,9 +26,8 @@ class RootAcquisition {
   void add_copy_anchors(const CopyReports& reports);
   // Requires of the root what the volume's anchor and `trim_sequence` show (B5), and returns its
   // state, or kRefused. Any other error ends the session. Destroying the Future does not abandon
-  // the attempt, which concurrent calls share. The result includes the record's revert. See
-  // RootRequirement for `has_latest_anchor`.
-  Future<Result<RootState>> acquire_root(Sequence trim_sequence, bool has_latest_anchor = true);
+  // the attempt, which concurrent calls share. The result includes the record's revert.
+  Future<Result<RootState>> acquire_root(Sequence trim_sequence);
   // Requires that acquire_root() has succeeded. Marks the records that the root contains as
   // destaged, or fails with kRefused if the log ends before the root's acknowledged sequence, or
   // the record's size is below the root's.
@@ -46,9 +45,8 @@ class RootAcquisition {
   CommittingVolume& get_volume() { return *volume_; }
 
  private:
-  Future<Result<RootState>> acquire_and_revert(RootVersion anchor, Sequence trim_sequence,
-                                               bool has_latest_anchor);
-  Future<> run_attempt(RootVersion anchor, Sequence trim_sequence, bool has_latest_anchor);
+  Future<Result<RootState>> acquire_and_revert(RootVersion anchor, Sequence trim_sequence);
+  Future<> run_attempt(RootVersion anchor, Sequence trim_sequence);
 
   LeaseScope& scope_;
   std::unique_ptr<CommittingVolume> volume_;

@@ -52,10 +52,8 @@ Future<> RootSession::acquire_and_anchor() {
   COUNT_PROBE("host.root_used_without_log");
   volume_.set_rate(scope_.metadata.get_rate());
   while (!root_) {
-    const proto::VolumeRecord& record = scope_.metadata.get_record();
-    const bool has_latest_anchor = record.fragments().empty() && !is_unverified(record);
     const Result<RootState> root =
-        co_await acquisition_.acquire_root(Sequence{record.trim_sequence()}, has_latest_anchor);
+        co_await acquisition_.acquire_root(Sequence{scope_.metadata.get_record().trim_sequence()});
     if (root.is_ok()) {
       adopt_root(*root);
     } else {

@@ -97,8 +97,6 @@ class PolledGroupCache final : public GroupCache {
     }
   }
 
-  bool is_manager_available() const override { return is_manager_available_; }
-
   const proto::StripeGroup* find_group(GroupId group_id) const override {
     return table_.find_group(group_id);
   }
@@ -181,8 +179,6 @@ class PolledGroupCache final : public GroupCache {
       const bool was_requested = std::exchange(is_refresh_requested_, false);
       const std::uint64_t previous_version = table_.get_version();
       const Status status = co_await fetch_update(std::nullopt, was_requested);
-      // Only a linearizable request shows that etcd has a quorum.
-      is_manager_available_ = was_requested ? status.is_ok() : is_manager_available_;
       if (!status.is_ok() && count_drives() > 0) {
         COUNT_PROBE("stripe_placement.refresh_without_manager");
         const auto index = static_cast<std::int64_t>(loop_.generate_random() >> 1) % count_drives();
@@ -306,7 +302,6 @@ class PolledGroupCache final : public GroupCache {
   TimePoint ping_time_;
   TimePoint recovery_time_;
   bool is_refresh_requested_ = false;
-  bool is_manager_available_ = true;
   bool prefers_managers_ = false;
   Condition refresh_requested_;
   Condition changed_;

@@ -311,6 +311,24 @@ TEST_P(CutOffManagerTest, HostLearnsTheFreedSpaceFromAnotherManager) {
   ASSERT_OK(run_operation(std::move(held_write)));
 }
 
+TEST_F(FullBackendTest, WritesResumeAfterADiscardWhileNoManagerReachesTheDrives) {
+  options.manager_count = 1;
+  start_cluster();
+  Future<Status> held_write = write_until_held();
+  for (const SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+    cluster->get_fabric().set_partitioned("manager0", node->name, true);
+  }
+  simulator->run_for(5s);
+  ASSERT_OK(run_operation(get_guest(*owner).discard_blocks({0, end_block / 2})));
+  const Duration start_time = simulator->get_elapsed_time();
+  simulator->run_until([&] { return held_write.is_ready(); }, 10s);
+  cluster->get_fabric().heal_partitions();
+  ASSERT_OK(run_operation(std::move(held_write)));
+  expect_at_most("stall_s",
+                 std::chrono::duration<double>(simulator->get_elapsed_time() - start_time).count(),
+                 5, ExpectedFailure{.regression_limit = 18});
+}
+
 // The host polls one of them.
 INSTANTIATE_TEST_SUITE_P(Managers, CutOffManagerTest, testing::Values("manager0", "manager1"));
 
@@ -326,31 +344,58 @@ TEST_F(FullBackendTest, VolumeWithHeldWritesCanBeDeleted) {
   EXPECT_THAT(get_status().warnings(), IsEmpty());
 }
 
-TEST(WaitingDataTest, OtherVolumesLeaveSpaceForAHostThatCannotDestage) {
-  spdlog::set_level(spdlog::level::off);
-  LoadScenario scenario(get_test_seed(), {.storage_count = 3,
-                                          .cache_size_bytes = 128 * kMiB,
-                                          .storage_size_bytes = 128 * kMiB,
-                                          .destage_delay = 200ms});
-  SimulatedCluster& cluster = scenario.get_cluster();
-  const auto start_writes = [](LoadedVolume& volume, std::uint64_t requests_per_second) {
+class WaitingDataTest : public testing::Test {
+ protected:
+  static void SetUpTestSuite() { spdlog::set_level(spdlog::level::off); }
+
+  // Writes 10 MiB a second to new blocks.
+  void write_for(LoadedVolume& volume, Duration duration) {
     volume.choose_offset = [offset = std::uint64_t{0}]() mutable { return offset += 256 * kKiB; };
-    volume.load = {256 * kKiB, /*write_fraction=*/1, /*queue_depth=*/1, requests_per_second};
-  };
+    volume.load = {.request_bytes = 256 * kKiB,
+                   .write_fraction = 1,
+                   .queue_depth = 1,
+                   .requests_per_second = 40};
+    scenario.run_for(duration);
+    volume.load = {};
+  }
+
+  double measure_undestaged_mib() {
+    scenario.run_for(5s);
+    const auto status = scenario.get_simulator().run_until_ready(cluster.get_status());
+    EXPECT_THAT(status->problems(), Contains(HasSubstr("is full")));
+    return static_cast<double>(status->dirty_bytes()) / kMiB;
+  }
+
+  LoadScenario scenario{get_test_seed(),
+                        {.storage_count = 3,
+                         .manager_count = 1,
+                         .cache_size_bytes = 128 * kMiB,
+                         .storage_size_bytes = 128 * kMiB,
+                         .destage_delay = 200ms}};
+  SimulatedCluster& cluster = scenario.get_cluster();
   LoadedVolume& waiting = scenario.add_volume("host0", kGiB, 1000, /*fill_bytes=*/0);
   LoadedVolume& filler = scenario.add_volume("host1", kGiB, 1000, /*fill_bytes=*/0);
-  cluster.set_units_reachable(cluster.get_node("host0"), false);
-  start_writes(waiting, 40);
-  scenario.run_for(1s);
-  waiting.load = {};
-  ASSERT_GT(waiting.completions.size(), 30U);
-  start_writes(filler, 40);
-  scenario.run_for(20s);
-  ASSERT_OK(scenario.get_simulator().run_until_ready(cluster.wait_for_health("critical", 1s)));
+};
 
+TEST_F(WaitingDataTest, OtherVolumesLeaveSpaceForAHostThatCannotDestage) {
+  cluster.set_units_reachable(cluster.get_node("host0"), false);
+  write_for(waiting, 1s);
+  ASSERT_GT(waiting.completions.size(), 30U);
+  write_for(filler, 20s);
   cluster.set_units_reachable(cluster.get_node("host0"), true);
-  scenario.run_for(5s);
-  EXPECT_EQ(scenario.get_simulator().run_until_ready(cluster.get_status())->dirty_bytes(), 0U);
+  EXPECT_EQ(measure_undestaged_mib(), 0);
+}
+
+TEST_F(WaitingDataTest, IdleHostAdmitsOnlyWhatFitsWhileNoManagerRuns) {
+  scenario.run_for(3s);
+  cluster.crash_node(cluster.get_node("manager0"), CrashMode::kProcessKill);
+  write_for(filler, 20s);
+  cluster.set_units_reachable(cluster.get_node("host0"), false);
+  write_for(waiting, 1s);
+  cluster.set_units_reachable(cluster.get_node("host0"), true);
+  cluster.start_node(cluster.get_node("manager0"));
+  expect_at_most("undestaged_mib", measure_undestaged_mib(), 0,
+                 ExpectedFailure{.regression_limit = 9});
 }
 
 class FullBackendFaultTest : public testing::TestWithParam<std::uint64_t> {};

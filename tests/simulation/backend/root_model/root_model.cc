@@ -54,13 +54,11 @@ struct Replica {
   Index merged_mask = 0;
   bool is_caught_up = true;
   bool has_old_disk = false;
-  Index unsent_mask = 0;  // The members to which it has yet to send a partial commit.
 };
 
 struct Group {
   Index in_sync_mask = 0;
   Index joining_mask = 0;
-  Index absent_mask = 0;  // Evicted or outgoing. Only with partial commits.
 
   Index get_active_mask() const { return in_sync_mask | joining_mask; }
 };
@@ -71,7 +69,6 @@ struct Holder {
   Index version = 0;
   Index acknowledged_mask = 0;
   bool has_authoritative_acknowledgement = false;
-  Index partial_mask = 0;  // The authoritative members that have acknowledged a partial commit.
   Index adopted_root = kInitialRoot;
   Index last_allowed_step =
       kStepCount;  // The one in progress when the tombstone's fence completed.
@@ -98,12 +95,12 @@ struct State {
   std::array<Group, kMaxVersionCount> groups;
   Transfer transfer;
   TombstoneFence tombstone;
+  Index padding = 0;
   Index version = 0;
   Index anchor = kInitialRoot;
   Index fault_count = 0;
   Index faulted_replica_count = 0;  // The others are interchangeable.
   std::uint16_t completed_roots = 1 << kInitialRoot;
-  std::uint16_t partial_roots = 0;
   std::uint16_t deleted_stripes = 0;
   std::uint16_t erased_roots = 0;  // A rollback of all drives has also erased their stripes.
 };
@@ -140,7 +137,6 @@ class Search {
       for (Index replica = 0; replica < replica_count_; ++replica) {
         expand_membership(state, replica);
         expand_catch_up(state, replica);
-        expand_partial_commit(state, replica);
       }
       expand_faults(state);
       expand_tombstone(state);
@@ -181,7 +177,7 @@ class Search {
     for (Index index = 0; index < replica_count_; ++index) {
       const Replica& replica = state.replicas[index];
       const bool has_merged = (active_mask & ~replica.merged_mask) == 1 << index;
-      if (replica.version == state.version && replica.is_caught_up && replica.unsent_mask == 0 &&
+      if (replica.version == state.version && replica.is_caught_up &&
           (has_merged || !has_rule(Rule::kHealthNeedsMerges))) {
         set_bit(merged_mask, index);
       }
@@ -258,7 +254,6 @@ class Search {
 
   const char* find_violation(const State& state) const {
     Index newest_root = kInitialRoot;
-    Index full_root = kInitialRoot;
     for (Index root = 0; root < holder_count_ * kStepCount; ++root) {
       if (!has_bit(state.completed_roots, root)) {
         continue;
@@ -268,11 +263,10 @@ class Search {
           get_epoch(root) == get_epoch(newest_root)) {
         return "two writers have used one epoch";
       }
-      if (!bounds_.allows_loss_of_all_replicas && !contains_commit(state, root, full_root)) {
+      if (!bounds_.allows_loss_of_all_replicas && !contains_commit(state, root, newest_root)) {
         return "a completed commit is lost";
       }
       newest_root = root;
-      full_root = has_bit(state.partial_roots, root) ? full_root : root;
     }
     if (bounds_.has_merges && has_stale_healthy_replica(state)) {
       return "a healthy group has a stale replica";
@@ -291,7 +285,6 @@ class Search {
     if (replica.version < version) {
       replica.version = version;
       replica.merged_mask = 0;
-      replica.unsent_mask = 0;
       replica.is_caught_up &= has_bit(state.groups[version].in_sync_mask, index);
       if (state.transfer.target == index) {
         state.transfer = {};
@@ -318,7 +311,6 @@ class Search {
     if (has_rule(Rule::kCountAcknowledgementsInOneVersion)) {
       holder.acknowledged_mask = 0;
       holder.has_authoritative_acknowledgement = false;
-      holder.partial_mask = 0;
       holder.adopted_root = holder.step == kFence ? kInitialRoot : holder.adopted_root;
     }
   }
@@ -398,10 +390,6 @@ class Search {
     }
     Holder& holder = state.holders[writer];
     if (holder.step == get_step(root) && holder.version == version) {
-      if (bounds_.has_partial_commits && holder.step >= kFirstCommit &&
-          is_authoritative(state, replica)) {
-        acknowledge_partial_commit(state, holder, replica);
-      }
       set_bit(holder.acknowledged_mask, replica);
       holder.has_authoritative_acknowledgement |= is_authoritative(state, replica);
       if (is_fence) {
@@ -414,58 +402,25 @@ class Search {
                       writer, replica});
   }
 
-  void acknowledge_partial_commit(State& state, Holder& holder, Index index) const {
-    set_bit(holder.partial_mask, index);
-    if (bounds_.has_merges && has_rule(Rule::kHealthNeedsSentPartialCommits)) {
-      state.replicas[index].unsent_mask =
-          state.groups[holder.version].in_sync_mask & static_cast<Index>(~(1 << index));
-    }
-  }
-
-  void expand_partial_commit(const State& state, Index index) {
-    const Replica& replica = state.replicas[index];
-    for (Index target = 0; target < replica_count_; ++target) {
-      State next = state;
-      if (has_bit(replica.unsent_mask, target) && learn_version(next, target, replica.version) &&
-          is_authoritative(next, target)) {
-        merge_slot(next, next.replicas[target].slot, replica.slot);
-        next.replicas[index].unsent_mask &= static_cast<Index>(~(1 << target));
-        add_state(next, {"replica {} sends its root to replica {}", index, target});
-      }
-    }
-  }
-
-  bool is_root_lease(int holder) const { return bounds_.has_root_lease && holder == 1; }
-
   void complete_step(State state, Index index) {
     Holder& holder = state.holders[index];
-    const bool has_absent_member = state.groups[holder.version].absent_mask != 0;
     const bool has_quorum =
         holder.step == kFence && !has_rule(Rule::kFenceEveryInSyncReplica)
             ? std::popcount(holder.acknowledged_mask) >= 2
             : (get_recipients(state, holder.step, holder.version) & ~holder.acknowledged_mask) == 0;
-    const bool has_partial_quorum =
-        count_racks(holder.partial_mask) >= (has_rule(Rule::kPartialCommitNeedsTwoRacks) ? 2 : 1);
-    if ((!has_quorum && !has_partial_quorum) || !holder.has_authoritative_acknowledgement) {
-      return;
-    }
-    if (!has_quorum) {
-      set_bit(state.partial_roots, make_root(index, holder.step));
-    }
-    if (holder.step == kFence && is_root_lease(index) && has_absent_member &&
-        has_rule(Rule::kRootLeaseNeedsAbsentMembers)) {
+    if (!has_quorum || !holder.has_authoritative_acknowledgement) {
       return;
     }
     const Action action{"holder {} completes step {}", index, holder.step};
     if (holder.step > holder.last_allowed_step) {
       report_violation("a holder uses a deleted volume", action);
     }
-    if (holder.step == kFence && has_rule(Rule::kCheckAnchor) && !is_root_lease(index)) {
+    if (holder.step == kFence && has_rule(Rule::kCheckAnchor)) {
       const auto [epoch, commit_number] = get_root_version(state, holder.adopted_root);
       const auto [anchor_epoch, anchor_commit_number] = get_root_version(state, state.anchor);
       if (get_writer(state.anchor) < index &&
           (epoch < anchor_epoch || commit_number < anchor_commit_number)) {
-        if (!bounds_.allows_loss_of_all_replicas && !has_absent_member) {
+        if (!bounds_.allows_loss_of_all_replicas) {
           report_violation("a volume is refused although a current replica exists", action);
         }
         return;
@@ -483,7 +438,6 @@ class Search {
     ++holder.step;
     holder.acknowledged_mask = 0;
     holder.has_authoritative_acknowledgement = false;
-    holder.partial_mask = 0;
     holder.version = is_finished(state, index) ? kMaxVersionCount : holder.version;
     add_state(state, action);
   }
@@ -495,8 +449,7 @@ class Search {
       return;
     }
     const Index root = make_root(index, holder.step - 1);
-    const bool is_superseded = index + 1 < holder_count_ && state.holders[index + 1].has_started &&
-                               !is_root_lease(index + 1);
+    const bool is_superseded = index + 1 < holder_count_ && state.holders[index + 1].has_started;
     if (!is_superseded || !has_rule(Rule::kNewHolderFencesAnchor)) {
       State next = state;
       next.anchor = choose_higher_root(state, state.anchor, root);
@@ -558,34 +511,17 @@ class Search {
     return state.groups[state.version];
   }
 
-  void retire_member(State state, Index index) {
-    std::ignore = learn_version(state, index, state.version);
-    for (Index target = 0; target < replica_count_; ++target) {
-      if (has_bit(state.groups[state.version].in_sync_mask, target)) {
-        std::ignore = learn_version(state, target, state.version);
-        merge_slot(state, state.replicas[target].slot, state.replicas[index].slot);
-      }
-    }
-    add_version(state).absent_mask &= static_cast<Index>(~(1 << index));
-    add_state(state, {"replica {} hands its root over and leaves", index});
-  }
-
   void expand_membership(const State& state, Index index) {
     const Group& group = state.groups[state.version];
     const Replica& replica = state.replicas[index];
     const auto others = static_cast<Index>(~(1 << index));
     const bool is_joining = has_bit(group.joining_mask, index);
     if (!is_joining && !has_bit(group.in_sync_mask, index)) {
-      if (has_bit(group.absent_mask, index) && count_racks(group.in_sync_mask) == 3) {
-        retire_member(state, index);
-      }
       if (bounds_.is_sequential) {
         return;
       }
       State next = state;
-      Group& changed = add_version(next);
-      set_bit(changed.joining_mask, index);
-      changed.absent_mask &= others;
+      set_bit(add_version(next).joining_mask, index);
       add_state(next, {"replica {} starts to join", index});
       for (Index target = 0; target < replica_count_; ++target) {
         next = state;
@@ -641,7 +577,6 @@ class Search {
       Group& group = add_version(state);
       group.in_sync_mask &= static_cast<Index>(~fault.replica_mask);
       group.joining_mask &= static_cast<Index>(~fault.replica_mask);
-      group.absent_mask |= bounds_.has_partial_commits ? fault.replica_mask : 0;
       if (can_commit(group.in_sync_mask) && is_fault_allowed(state)) {
         add_state(state, {"replicas {:03b} are evicted", fault.replica_mask});
       }

@@ -35,9 +35,6 @@ enum class Rule : std::uint8_t {
   kAnchorBeforeDeletion,
   kNewHolderFencesAnchor,
   kWatermarkEndsAtOwnEpoch,
-  kPartialCommitNeedsTwoRacks,
-  kHealthNeedsSentPartialCommits,
-  kRootLeaseNeedsAbsentMembers,
 };
 
 enum class FaultKind : std::uint8_t {
@@ -71,10 +68,6 @@ struct Bounds {
   // Otherwise, while several old disks have yet to catch up, one in-sync replica is current. With
   // it, completed commits may be lost, but never an anchored one or a stripe that a root needs.
   bool allows_loss_of_all_replicas = false;
-  // Authoritative members in two racks may complete a commit. Such a commit may be lost until it is
-  // anchored, and the volume may be refused while a member is absent.
-  bool has_partial_commits = false;
-  bool has_root_lease = false;  // Holder 1 neither knows nor fences the anchor.
   std::optional<Rule> dropped_rule;
 };
 

@@ -100,45 +100,6 @@ std::vector<Scenario> list_scenarios() {
         .has_merges = true,
         .allows_loss_of_all_replicas = true},
        {{Rule::kHealthNeedsMerges, kStaleReplica}}},
-      {"PartialCommitAndOldDisk",
-       {.faults = {roll_back_replicas(1)},
-        .has_deletions = true,
-        .delays_requests = true,
-        .has_partial_commits = true},
-       {{Rule::kPartialCommitNeedsTwoRacks,
-         "a volume is refused although a current replica exists"}}},
-      {"PartialCommitAndAbsentMember",
-       {.faults = {roll_back_replicas(1), evict_replicas(2)},
-        .has_deletions = true,
-        .has_partial_commits = true},
-       {{Rule::kCheckAnchor, kLostAnchor}}},
-      {"PartialCommitAndRootLease",
-       {.faults = {roll_back_replicas(1), evict_replicas(2)},
-        .has_deletions = true,
-        .has_partial_commits = true,
-        .has_root_lease = true},
-       {{Rule::kRootLeaseNeedsAbsentMembers, kLostAnchor}}},
-      {"PartialCommitOfEvictedMembers",
-       {.faults = {kJoinSpare, evict_replicas(1), evict_replicas(2)},
-        .racks = {0, 1, 2, 0},
-        .is_sequential = true,
-        .has_deletions = true,
-        .delays_requests = true,
-        .has_partial_commits = true}},
-      {"PartialCommitAndReplacement",
-       {.faults = {roll_back_replicas(1), evict_replicas(2), kJoinSpare},
-        .racks = {0, 1, 2, 1},
-        .is_sequential = true,
-        .has_deletions = true,
-        .has_partial_commits = true,
-        .has_root_lease = true},
-       {{Rule::kRootLeaseNeedsAbsentMembers, kLostAnchor}}},
-      {"PartialCommitAndHealth",
-       {.epochs = {1},
-        .faults = {restart_replicas(kAny)},
-        .has_merges = true,
-        .has_partial_commits = true},
-       {{Rule::kHealthNeedsSentPartialCommits, kStaleReplica}}},
       {"TombstoneAndOldDisksInTurn",
        {.first_holder_commit_count = 0, .faults = old_disks_in_turn, .has_tombstone = true},
        {{Rule::kCatchUpCarriesFence, kUseAfterDeletion},
@@ -202,14 +163,6 @@ TEST(RootModelRuleTest, DISABLED_LargerBoundsAreSafe) {
         {.epochs = {1, 2, 3}, .faults = {first}, .has_deletions = true, .delays_requests = true});
     for (const Fault second : faults) {
       expect_safe({.faults = {first, second}, .delays_requests = true, .delays_catch_up = true});
-      // The members that a partial commit skips have it only once the health is ok.
-      if (first.kind != FaultKind::kOldDisk || second.kind != FaultKind::kOldDisk) {
-        expect_safe({.faults = {first, second},
-                     .has_deletions = true,
-                     .delays_requests = true,
-                     .has_partial_commits = true,
-                     .has_root_lease = true});
-      }
       for (const Fault third : faults) {
         expect_safe({.faults = {first, second, third}});
       }

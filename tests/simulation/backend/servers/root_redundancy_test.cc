@@ -1,9 +1,9 @@
 // What a commit and the health `ok` say about the replicas of a root and the units of a group.
 
-#include "backend/root/root_client.h"
 #include "base/probe.h"
 #include "metadata/placement/group_table.h"
 #include "server_fixture.h"
+#include "support/checkers/targets/target_check.h"
 
 namespace twinblk::stripe::testing {
 namespace {
@@ -115,92 +115,15 @@ TEST_F(RootRedundancyTest, CommitsContinueWithoutManagersAndOneKilledServer) {
   start_three_servers();
   stop_manager();
   cluster_->stop_server(get_server(0));
-  write_blocks({0, 1}, 1, 2s);
-  for (std::uint64_t stamp = 2; stamp <= 300; ++stamp) {
-    write_blocks({0, 64}, stamp, 500ms);
-  }
+  Future<Status> write = start_write({0, 1}, 7);
+  const Duration start_time = get_simulator().get_elapsed_time();
+  completes_within(write, 20s);
   start_manager();
-  cluster_->start_server(get_server(0));
-  expect_recovery({300});
-}
-
-class PartialCommitTest : public RootRedundancyTest {
- protected:
-  // storage2 keeps running, and misses the commit.
-  void commit_without_storage2() {
-    stop_manager();
-    cluster_->get_fabric().set_isolated("storage2", true);
-    write_blocks({0, 1}, 7, 5s);
-    holder_ = nullptr;
-    cluster_->get_fabric().reset_connections("host0", "storage2");
-  }
-};
-
-TEST_F(PartialCommitTest, SkippedMemberHasTheRootOnceTheHealthIsOk) {
-  start_three_servers();
-  commit_without_storage2();
-  cluster_->get_fabric().heal_partitions();
-  get_simulator().run_for(5s);
-  start_manager();
-  ASSERT_TRUE(wait_until_healthy());
-  empty_drives({0, 1});
-  EXPECT_THAT(read_on_new_host({0, 1}), ElementsAre(7));
-}
-
-TEST_F(PartialCommitTest, ReadWaitsForTheSkippedMember) {
-  start_three_servers();
-  const std::unique_ptr<TestClient> reader = cluster_->create_client("operator", "manager");
-  get_simulator().run_until_ready(reader->groups->read_current_groups());
-  commit_without_storage2();
-  cluster_->get_fabric().heal_partitions();
-  for (const char* name : {"storage0", "storage1"}) {
-    cluster_->get_fabric().set_partitioned("storage2", name, true);
-  }
-  const auto root_register = create_root_register(reader->loop, reader->rpc_client, *reader->groups,
-                                                  record_.id, record_.root_group_id);
-  Future<Result<proto::Root>> read = root_register->read_root();
-  EXPECT_FALSE(completes_within(read, 10s));
-  cluster_->get_fabric().heal_partitions();
-  const Result<proto::Root> root = run_operation(std::move(read));
-  ASSERT_TRUE(root.is_ok());
-  EXPECT_TRUE(get_root_version(*root).satisfies_anchor(record_.requirement.anchor));
-}
-
-TEST_F(PartialCommitTest, RootLeaseKeepsTheOnlyCurrentRootOfAnAbsentMember) {
-  start_three_servers();
-  const Drives old_image{{0, get_device(0).take_snapshot()}};
-  RootRequirement stored_requirement = record_.requirement;
-  commit_without_storage2();
-  cluster_->stop_server(get_server(1));
-  exchange_drives(old_image);
-  cluster_->get_fabric().heal_partitions();
-  start_manager();
-
-  stored_requirement.has_latest_anchor = false;
-  const RootRequirement log_requirement = std::exchange(record_.requirement, stored_requirement);
-  EXPECT_EQ(take_new_lease().get_code(), ErrorCode::kRefused);
-  record_.requirement = log_requirement;
-  EXPECT_EQ(take_new_lease().get_code(), ErrorCode::kRefused);
-  cluster_->start_server(get_server(1));
-  expect_recovery({7});
-}
-
-TEST_F(RootRedundancyTest, CommitsContinueAfterAnEvictionThatOnlyTheHolderKnows) {
-  start_three_servers();
-  cluster_->get_fabric().set_refusing_connections("manager0", true);
-  for (const TestServer& server : cluster_->get_servers()) {
-    cluster_->get_fabric().reset_connections(server.record.name(), "manager0");
-  }
-  const std::uint64_t version = get_root_group().version();
-  cluster_->stop_server(get_server(0));
-  ASSERT_TRUE(poll_until(
-      [&] { return host_->groups->find_group(record_.root_group_id)->version() > version; }, 10s));
-  stop_manager();
-  Future<Result<CommitState>> commit = holder_->get_volume().commit_changes({});
-  EXPECT_TRUE(run_operation(std::move(commit), 5s).is_ok());
-  write_blocks({0, 1}, 7, 5s);
-  cluster_->get_fabric().set_refusing_connections("manager0", false);
-  start_manager();
+  expect_completion(std::move(write), 5s);
+  expect_at_most(
+      "stall_s",
+      std::chrono::duration<double>(get_simulator().get_elapsed_time() - start_time).count(), 2,
+      ExpectedFailure{.regression_limit = 22});
   cluster_->start_server(get_server(0));
   expect_recovery({7});
 }
