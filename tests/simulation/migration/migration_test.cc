@@ -400,6 +400,19 @@ TEST_F(MigrationTest, AbortReturnsVolumeFromDeadDestination) {
   ASSERT_OK(write_block(*owner, 0, 2));
 }
 
+TEST_F(MigrationTest, AbortDoesNotWaitForADeadSource) {
+  start_prepared();
+  cluster->crash_node(*owner, CrashMode::kPowerLoss);
+  const Duration start_time = simulator->get_elapsed_time();
+  ASSERT_OK(abort_migration());
+  EXPECT_LT(simulator->get_elapsed_time() - start_time, 10s);
+  EXPECT_EQ(read_record().migration().phase(), Migration::ABORTED);
+  simulator->run_for(1s);
+  EXPECT_EQ(guests.at(destination->name), nullptr);
+  ASSERT_OK(run_operation(attach_volume(*destination)));
+  EXPECT_EQ(read_block(*destination, 0), 1);
+}
+
 TEST_F(MigrationTest, WriteOfDeadDestinationPreventsReturn) {
   start_prepared();
   ASSERT_OK(write_block(*destination, 0, 2));

@@ -162,6 +162,45 @@ TEST_P(RepairCodeTest, UndecodableRowLeavesADamagedUnitWithTheOtherRowsUntilASou
   EXPECT_EQ(hash_units(spare).at(id), expected);
 }
 
+TEST_P(RepairCodeTest, SourcesWithDifferentCorruptRowsAreRepairedWithTheirReplacement) {
+  const WrittenStripe stripe = write_stripe(40);
+  const StripeId id = stripe.pointer.id;
+  std::vector<BlockChecksums> expected;
+  for (std::size_t node = 0; node <= 2; ++node) {
+    expected.push_back(hash_units(nodes_[node].drive).at(id));
+  }
+  // Each of rows 0 and 1 keeps data_count right pages and a wrong one.
+  for (std::size_t node = 2; node <= GetParam().parity_count; ++node) {
+    stop_node(node);
+  }
+  nodes_[0].drive.corrupt_page(id, 0);
+  nodes_[1].drive.corrupt_page(id, 1);
+  replace_member(GroupId{1}, 2, spare_node_);
+  ASSERT_TRUE(wait_until_caught_up(spare_node_, 60s));
+  simulator_.run_for(60s);
+  EXPECT_EQ(hash_units(nodes_[0].drive).at(id), expected[0]);
+  EXPECT_EQ(hash_units(nodes_[1].drive).at(id), expected[1]);
+  EXPECT_EQ(hash_units(nodes_[spare_node_].drive).at(id), expected[2]);
+}
+
+TEST_F(RepairTest, RightPageIsFoundAlthoughTwoReplicasHaveTheSameWrongOne) {
+  start_nodes(3, 3);
+  add_group(kReplicas);
+  const WrittenStripe stripe = write_stripe(40);
+  const StripeId id = stripe.pointer.id;
+  const auto expected = hash_units(nodes_[0].drive);
+  for (const std::uint32_t row : {3U, 17U, 30U}) {
+    nodes_[0].drive.corrupt_page(id, row);
+    nodes_[1].drive.corrupt_page(id, row + 1);
+    nodes_[2].drive.corrupt_page(id, row + 1);
+  }
+  std::ignore = simulator_.run_until_ready(store_->verify_stripe(stripe.pointer));
+  simulator_.run_for(60s);
+  for (std::size_t node = 0; node < 3; ++node) {
+    EXPECT_EQ(hash_units(nodes_[node].drive), expected) << "node=" << node;
+  }
+}
+
 TEST_P(RepairCodeTest, WritesAndDeletionsCauseNoAlarmAndIdleMembersListNothing) {
   nodes_[1].drive.latency = 20ms;
   for (int index = 0; index < 200; ++index) {

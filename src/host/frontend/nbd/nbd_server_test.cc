@@ -1,6 +1,7 @@
 #include <set>
 
 #include "host/frontend/nbd/test_client.h"
+#include "support/checkers/targets/target_check.h"
 
 namespace twinblk::nbd {
 namespace {
@@ -262,6 +263,35 @@ TEST_F(NbdServerTest, StoppedClientWithSeveralConnectionsDoesNotBlockOthers) {
       EXPECT_EQ(stopped_clients[0]->receive_string(kMaxRequestBytes).size(), kMaxRequestBytes);
     }
   }
+}
+
+class StoppedClientsTest : public NbdServerTest {
+ protected:
+  // Returns the seconds for ten writes of another client.
+  double measure_writes(std::size_t size_bytes) {
+    const auto client = connect_client();
+    std::vector<std::unique_ptr<TestClient>> stopped_clients(12);
+    for (auto& stopped : stopped_clients) {
+      stopped = connect_client();
+      stopped->send_message(RequestHeader{.type = kCommandRead, .length = kMaxRequestBytes});
+    }
+    simulator_.run_for(100ms);
+    const Duration start_time = simulator_.get_elapsed_time();
+    for (int count = 0; count < 10; ++count) {
+      client->send_write(kGiB, std::string(size_bytes + count, 'a'));
+      EXPECT_TRUE(simulator_.run_until(
+          [&] { return volume_.get_last_written_buffer().get_size() == size_bytes + count; },
+          1min));
+    }
+    return std::chrono::duration<double>(simulator_.get_elapsed_time() - start_time).count();
+  }
+};
+
+TEST_F(StoppedClientsTest, RequestsOfUsualSizeDoNotWait) { EXPECT_LT(measure_writes(kMiB), 0.2); }
+
+TEST_F(StoppedClientsTest, LargeRequestsDoNotWait) {
+  expect_at_most("duration_seconds", measure_writes(4 * kMiB), 1,
+                 ExpectedFailure{.regression_limit = 15});
 }
 
 TEST_F(NbdServerTest, ClientThatStopsInsidePayloadsDoesNotBlockOthers) {
