@@ -192,7 +192,10 @@ Future<Status> rebuild_unit(ServerContext& context, DriveStore& drive, RebuildRe
   request.unit.is_damaged = request.decodes_by_rows;
   Future<Status> write = drive.write_unit(request.unit, {data->bytes}, data->checksums,
                                           SpaceClass::kRepair, context.loop.get_time() + tag.slack);
-  const Status status = co_await write;
+  Status status = co_await write;
+  if (request.decodes_by_rows && status.get_code() == ErrorCode::kAlreadyExists) {
+    status = co_await search_unit_pages(context, drive, request);
+  }
   if (drive.was_recently_deleted(id)) {
     COUNT_PROBE("repair.deleted_during_rebuild");
     Future<Status> deletion = drive.delete_units({id});
