@@ -32,6 +32,9 @@ Semaphore::Permit::~Permit() {
 
 Future<Semaphore::Permit> Semaphore::acquire(std::uint64_t unit_count) {
   unit_count = std::min(unit_count, capacity_);
+  while (!requests_.empty() && !requests_.back().promise.has_future()) {
+    requests_.pop_back();
+  }
   if (requests_.empty() && unit_count <= available_) {
     return Future<Permit>::make_ready(Permit(*this, unit_count));
   }

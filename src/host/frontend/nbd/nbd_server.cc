@@ -25,6 +25,8 @@ constexpr std::size_t kMaxConnectionCount = 256;
 // A connection may use half of the volume's budget, so a stopped one does not delay the others.
 constexpr std::uint64_t kConnectionBudgetBytes = kMaxRequestBytes;
 constexpr std::uint64_t kVolumeBudgetBytes = 2 * kConnectionBudgetBytes;
+// Outside the volume's budget, for each connection that finds it held by other clients.
+constexpr std::uint64_t kConnectionReserveBytes = 2 * kMiB;
 // Charging small requests this much also bounds the number of requests.
 constexpr std::uint64_t kMinRequestCostBytes = 16 * kKiB;
 // How long a new connection waits for closed ones to finish their modifications.
@@ -114,6 +116,7 @@ struct Connection final : ConnectionGroup::Connection {
   bool is_abandoned = false;  // No client awaits its replies.
   ByteSet superseded_bytes;   // What other connections have accessed since its peer closed.
   Semaphore budget{kConnectionBudgetBytes};
+  Semaphore reserve{kConnectionReserveBytes};
   std::optional<RequestHandler> handler;
   bool is_waiting_for_volume_budget = false;
   Request* incomplete_request = nullptr;  // A write that is not submitted yet.
@@ -159,6 +162,9 @@ class Server final : public Export {
   Future<> drain_earlier_connections(const Connection& connection);
   Future<> finish_requests(Connection& connection);
   Future<Semaphore::Permit> acquire_volume_permit(Connection& connection, std::uint64_t cost_bytes);
+  Future<Semaphore::Permit> acquire_permit_or_reserve(Connection& connection,
+                                                      std::uint64_t cost_bytes,
+                                                      Future<Semaphore::Permit> permit);
   Future<> release_stalled_requests();
   void release_closed_connections();
   void log_error(std::string_view action, const Status& error);
@@ -172,6 +178,7 @@ class Server final : public Export {
   // For how long no waiting request has got its budget and no modification has finished.
   Duration budget_stall_duration_{};
   Condition drained_;
+  Condition stall_checked_;
   std::uint64_t error_count_ = 0;
   std::list<Connection> connections_;  // In the order of acceptance.
   Future<> stall_check_;
@@ -259,10 +266,30 @@ Future<Semaphore::Permit> Server::acquire_volume_permit(Connection& connection,
                                                         std::uint64_t cost_bytes) {
   Future<Semaphore::Permit> permit = budget_.acquire(cost_bytes);
   connection.is_waiting_for_volume_budget = true;
-  if (!permit.is_ready() && !stall_check_.is_pending()) [[unlikely]] {
+  if (permit.is_ready()) [[likely]] {
+    return permit;
+  }
+  if (!stall_check_.is_pending()) {
     stall_check_ = release_stalled_requests();
   }
-  return permit;
+  return cost_bytes <= kConnectionReserveBytes
+             ? acquire_permit_or_reserve(connection, cost_bytes, std::move(permit))
+             : std::move(permit);
+}
+
+Future<Semaphore::Permit> Server::acquire_permit_or_reserve(Connection& connection,
+                                                            std::uint64_t cost_bytes,
+                                                            Future<Semaphore::Permit> permit) {
+  const auto holds_memory = [&connection](const Connection& other) {
+    return &other != &connection && other.get_held_bytes() > 0;
+  };
+  while (!permit.is_ready() && std::ranges::none_of(connections_, holds_memory)) {
+    Future<> check = stall_checked_.wait();
+    co_await wait_for_any(permit, check);
+  }
+  Future<Semaphore::Permit> reserve = connection.reserve.acquire(cost_bytes);
+  co_await wait_for_any(permit, reserve);
+  co_return permit.is_ready() ? permit.take_value() : reserve.take_value();
 }
 
 Future<Status> Server::receive_requests(Connection& connection, DeferredRequests& deferred) {
@@ -405,6 +432,7 @@ Future<> Server::release_stalled_requests() {
     }
     budget_stall_duration_ += kStallCheckInterval;
     co_await loop_.sleep_for(kStallCheckInterval);
+    stall_checked_.notify_all();
     release_closed_connections();
     std::uint64_t total_bytes = 0;
     for (const Connection& connection : connections_) {
