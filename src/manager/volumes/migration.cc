@@ -122,6 +122,17 @@ Future<Status> check_return_has_guest(ManagerContext& context, proto::VolumeReco
   co_return Status();
 }
 
+Future<bool> ping_attached_host(ManagerContext& context, const proto::VolumeView& view) {
+  constexpr Duration kPingTimeout = std::chrono::seconds(3);
+  const proto::NodeRecord* node = find_view_node(view, view.volume().attachment().host());
+  if (node == nullptr) {
+    co_return false;
+  }
+  const auto response =
+      co_await context.ping_shard(get_volume_endpoint(*node, view.volume()), kPingTimeout);
+  co_return response.is_ok();
+}
+
 Future<Result<api::Volume>> describe_current_volume(Operation& operation, std::string name) {
   const Result<NamedVolume> volume = co_await read_named_volume(operation, std::move(name));
   CO_RETURN_IF_ERROR(volume);
@@ -216,8 +227,12 @@ Future<Result<api::Volume>> try_abort_migration(Operation& operation,
                          "volume {} returns to {} once the fragment of {} is sealed", record.name(),
                          record.migration().source(), record.migration().destination());
   }
-  const auto adopted = co_await wait_for_attached_host(operation, volume->view);
-  CO_RETURN_IF_ERROR(adopted);
+  // The abort does not depend on the source, which serves the volume again if it returns.
+  const bool is_source_running = co_await ping_attached_host(operation.context, volume->view);
+  if (is_source_running) {
+    const auto adopted = co_await wait_for_attached_host(operation, volume->view);
+    CO_RETURN_IF_ERROR(adopted);
+  }
   co_await notification;
   co_return co_await describe_current_volume(operation, request.name());
 }
