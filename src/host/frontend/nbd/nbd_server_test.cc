@@ -277,7 +277,7 @@ class StoppedClientsTest : public NbdServerTest {
     }
     simulator_.run_for(100ms);
     const Duration start_time = simulator_.get_elapsed_time();
-    for (int count = 0; count < 10; ++count) {
+    for (std::size_t count = 0; count < 10; ++count) {
       client->send_write(kGiB, std::string(size_bytes + count, 'a'));
       EXPECT_TRUE(simulator_.run_until(
           [&] { return volume_.get_last_written_buffer().get_size() == size_bytes + count; },
