@@ -1,6 +1,7 @@
 // Root groups that are left with one running in-sync member.
 
 #include "server_fixture.h"
+#include "support/checkers/targets/target_check.h"
 
 namespace twinblk::stripe::testing {
 namespace {
@@ -39,6 +40,9 @@ TEST_F(LastRootMemberTest, RestartedMemberWaitsUntilTheLostOneIsReplaced) {
   EXPECT_THAT(cluster_->check_redundancy().problems,
               ::testing::Contains(::testing::HasSubstr("node abandon storage1")));
   empty_drives({1});
+  const bool is_replacement_enough = wait_until_healthy();
+  expect_at_most("operator_step_count", is_replacement_enough ? 1 : 2, 0,
+                 ExpectedFailure{.regression_limit = 1});
   expect_recovery({7});
 }
 
