@@ -15,3 +15,6 @@ takes over 2 s, the schedule still creates its snapshot, and tries the deletion 
 **Cost.** Snapshots accumulate while destage is blocked, up to the limit of a volume. A schedule whose kept snapshots span less than `destage_delay` causes a destage in each interval.
 
 **Test.** `ScheduleRetentionTest`.
+
+**A bug of the fix.** A run kept one of a manager's 32 slots during that wait, so 32 blocked volumes stopped every other schedule, as a tester of the fixes showed with
+`blocked_schedules_stop_other_schedules.py`. A waiting run now has no slot. `SchedulesThatWaitForDestageStopNoOther` failed before.

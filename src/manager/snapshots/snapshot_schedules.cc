@@ -151,7 +151,7 @@ Future<bool> wait_for_destaged_successor(AdminServices& services, std::uint64_t 
 
 // Creates or deletes one snapshot. Returns false if neither is due.
 Future<Result<bool>> run_step(Operation& operation, const Schedule& schedule,
-                              ScheduleState& state) {
+                              ScheduleState& state, std::size_t& run_count) {
   ManagerContext& context = operation.context;
   const Status status = co_await context.cache.synchronize();
   CO_RETURN_IF_ERROR(status);
@@ -184,7 +184,10 @@ Future<Result<bool>> run_step(Operation& operation, const Schedule& schedule,
   bool should_delete = names.size() > schedule.keep_count();
   const std::string volume_name = volume->name();
   if (should_delete) {
+    // A run does not count while it waits, or volumes that cannot destage would stop all others.
+    --run_count;
     should_delete = co_await wait_for_destaged_successor(operation.services, volume->id(), names);
+    ++run_count;
     if (context.cache.get_entry_revision(key) != schedule.revision()) {
       co_return false;
     }
@@ -265,7 +268,7 @@ class Scheduler {
     if (has_changed.is_ok() && !*has_changed) {
       do {
         Operation operation(services_);
-        has_changed = co_await run_step(operation, schedule, state);
+        has_changed = co_await run_step(operation, schedule, state, run_count_);
       } while (has_changed.is_ok() && *has_changed);
     }
     --run_count_;

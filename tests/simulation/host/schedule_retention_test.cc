@@ -59,6 +59,35 @@ TEST_F(ScheduleRetentionTest, LastDestagedSnapshotIsKeptUntilALaterOneIsDestaged
   EXPECT_THAT(list_snapshot_dates(), ElementsAre("19700101"));
 }
 
+TEST_F(ScheduleRetentionTest, SchedulesThatWaitForDestageStopNoOther) {
+  start_cluster();
+  set_units_reachable_from_hosts(false);
+  ASSERT_OK(write_block(*owner, 0, 1));
+  const auto set_schedule = [&](const std::string& name) {
+    api::SetSnapshotScheduleRequest request;
+    request.mutable_schedule()->set_name(name);
+    request.mutable_schedule()->set_interval_seconds(2);
+    request.mutable_schedule()->set_keep_count(1);
+    EXPECT_TRUE(run_operation(cluster->call_manager(&Manager::set_snapshot_schedule, request, 20s))
+                    .is_ok());
+  };
+  constexpr int kScheduleCount = 160;
+  // The simulation's wall clock stands still, so each schedule runs once.
+  for (int index = 0; index < kScheduleCount; ++index) {
+    for (const int day : {1, 2}) {
+      api::CreateSnapshotsRequest request;
+      request.add_names(fmt::format("{}@s{}-1969010{}T000000Z", kVolumeName, index, day));
+      ASSERT_TRUE(
+          run_operation(cluster->call_manager(&Manager::create_snapshots, request, 20s)).is_ok());
+    }
+  }
+  for (int index = 0; index < kScheduleCount; ++index) {
+    set_schedule(fmt::format("{}@s{}", kVolumeName, index));
+  }
+  simulator->run_for(6s);
+  EXPECT_EQ(std::ranges::count(list_snapshot_dates(), "19700101"), kScheduleCount);
+}
+
 TEST_F(ScheduleRetentionTest, RetentionDoesNotWaitForTheDestageDelay) {
   start_cluster();
   ASSERT_NO_FATAL_FAILURE(write_and_create_snapshot(1));
