@@ -132,7 +132,8 @@ The cost: a power loss that empties one cache device now also needs that command
 releases name no generation, and keep the old rule until their owner's upgrade seals them.
 
 The other cases of `JointRollbackTest` now roll the witness back instead of wiping it. If the managers have not seen its mark yet, nothing
-distinguishes that from a power loss of three hosts: no surviving machine knows of the write.
+distinguishes that from a power loss of three hosts: no surviving machine knows of the write. `RolledBackWitnessTest` is the expected failure.
+Those 10 s are no impossibility: the owner could also store its commits in the root once a second, at a cost in root commits. That was not tried.
 
 The argument below covers only the instant of the acknowledgement, not these windows.
 

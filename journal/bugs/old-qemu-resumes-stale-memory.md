@@ -20,3 +20,6 @@ and then installs a migration blocker. `FrontendWithoutStatusCannotSaveItsGuest`
 
 That was rejected at first for its cost, which remains: a VM on QEMU before 7.2 with a vhost-user disk can be neither saved nor migrated, even to a
 newer QEMU. One that connected before the upgrade keeps its dirty log, and the old risk, until it reconnects. NBD disks are not affected.
+
+**Limit.** Such a QEMU still resumes a guest that was saved before the upgrade, or by a later QEMU, as a second reader (a model) noted.
+`OldFrontendDoesNotResumeASavedGuestWithoutAConfirmedStop` stays an expected failure.

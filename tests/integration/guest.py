@@ -13,7 +13,8 @@ from local_cluster import COMMAND_TIMEOUT_SECONDS, REPOSITORY
 GUEST_DIRECTORY = REPOSITORY / "build/guest"
 # The emulator of QEMU 7.2 loses dirty pages in a migration if this is a multiple of 256 KiB.
 MEMORY_SIZE = "262152K"
-EXIT_CODE_PATTERN = re.compile(rb"guest exit_code=(\d+)\r?\n")
+# A kernel message can precede the line's end.
+EXIT_CODE_PATTERN = re.compile(rb"guest exit_code=(\d+)(?:\r?\n|(?=\[))")
 
 
 class Guest:

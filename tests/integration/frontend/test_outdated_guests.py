@@ -16,6 +16,8 @@ from test_paused_guest import read_disk_size
 def test_requests_of_a_fenced_guest_fail(cluster: LocalCluster, event: str) -> None:
     volume = cluster.create_volume(64 * MIB).attach("host0")
     with Guest(volume.qemu_vhost_user_arguments) as guest:
+        # The kernel's reports of the failed read would interrupt a command's output.
+        guest.run_command("echo 1 >/proc/sys/kernel/printk")
         volume.attach("host1", "--force")
         log_path = cluster.directory / "host0/node.log"
         wait_until(lambda: "attachment to this host has ended" in log_path.read_text(),

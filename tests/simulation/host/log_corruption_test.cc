@@ -460,6 +460,34 @@ TEST_F(EmptiedWitnessTest, IdleOwnerEndsItsDependenceOnTheFormerDevice) {
   EXPECT_EQ(read_block(*owner, 0), 2);
 }
 
+// The witness is rolled back with both copies, after one write a second.
+class RolledBackWitnessRun final : public JointRollbackTest {
+ public:
+  bool are_writes_reverted(int write_count) {
+    start_and_overwrite_after_snapshots();
+    for (int count = 1; count < write_count; ++count) {
+      simulator->run_for(1s);
+      EXPECT_TRUE(write_block(*owner, 0, 2).is_ok());
+    }
+    simulator->run_for(20ms);
+    roll_back_both_hosts(/*should_restart_managers=*/true);
+    const Result<int> value = run_operation(get_guest(*owner).read_block(0));
+    return value.is_ok() && *value != 2;
+  }
+
+ private:
+  void TestBody() override {}
+};
+
+TEST(RolledBackWitnessTest, NoWriteIsReverted) {
+  int reverted_count = 0;
+  while (reverted_count < 20 && RolledBackWitnessRun().are_writes_reverted(reverted_count + 1)) {
+    ++reverted_count;
+  }
+  expect_at_most("reverted_write_count", reverted_count, 0,
+                 ExpectedFailure{.regression_limit = 11});
+}
+
 TEST_F(JointRollbackTest, RemovedWitnessIsReplaced) {
   options.host_count = 6;
   start_cluster();

@@ -4,6 +4,7 @@
 
 #include "host/frontend/vhost_user/ring/split_ring.h"
 #include "host/frontend/vhost_user/test_fixture.h"
+#include "support/checkers/targets/target_check.h"
 #include "support/simulator/random_source.h"
 
 namespace twinblk::vhost_user {
@@ -120,6 +121,22 @@ TEST_F(LostInflightRegionTest, FrontendWithoutStatusCannotSaveItsGuest) {
     EXPECT_EQ((*features & kFeatureLogAll) != 0, status_feature != 0);
     EXPECT_EQ(execute_request(VIRTIO_BLK_T_IN), VIRTIO_BLK_S_OK);
   }
+}
+
+// A restore from a file has no open migration, and this frontend lacks kProtocolStatus.
+// A later QEMU, or one that connected to an earlier release, can have saved the guest.
+TEST_F(LostInflightRegionTest, OldFrontendDoesNotResumeASavedGuestWithoutAConfirmedStop) {
+  client.close_connection();
+  server.run_iterations();
+  replace_client({.protocol_features = kProtocolFeatures & ~kProtocolStatus});
+  client.close_connection();
+  server.run_iterations();
+  client.drop_inflight_region();
+  const bool has_resumed =
+      client.connect_to_server(server.get_socket_path()).is_ok() && client.start_device().is_ok();
+  const bool is_served = has_resumed && execute_request(VIRTIO_BLK_T_IN) != -1;
+  expect_at_most("unsafe_step_count", (has_resumed ? 1 : 0) + (is_served ? 1 : 0), 0,
+                 ExpectedFailure{.regression_limit = 1});
 }
 
 TEST_F(LostInflightRegionTest, OneRingWithoutAStopRefusesTheDevice) {
