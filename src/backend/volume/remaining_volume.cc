@@ -80,6 +80,10 @@ class OpenRemainingVolume final : public ReadOnlyVolume {
                            find_checkpoint_generation(context_.root, parts_.chain.records));
     CO_RETURN_IF_ERROR(tree);
     context_.tree = *std::move(tree);
+    if (const std::size_t count = context_.tree->lost_index_pages.size();
+        count > 0 && count == context_.tree->index_pages.size()) {
+      replace_tree_by_summaries();
+    }
     context_.set_catalog(std::make_shared<proto::SnapshotCatalog>(derive_catalog(parts_)));
     generations_ = std::make_shared<GenerationSet>(list_generations());
     co_return has_stripes;
@@ -162,6 +166,20 @@ class OpenRemainingVolume final : public ReadOnlyVolume {
     CO_RETURN_IF_ERROR(records);
     parts_.chain.records = *std::move(records);
     co_return Status();
+  }
+
+  // The checkpoint still lists the stripes that its lost leaves referred to.
+  void replace_tree_by_summaries() {
+    LoadedCommitRecord loaded;
+    for (const StripeDescriptor& stripe : parts_.checkpoint.live_stripes) {
+      if (stripe.has_data()) {
+        loaded.record.added_stripes.push_back(
+            {stripe, PageBitmap::create_full(stripe.data_page_count)});
+      }
+    }
+    parts_.chain.records.insert(parts_.chain.records.begin(), std::move(loaded));
+    has_lost_part_ = true;
+    context_.tree = std::make_shared<MapTree>(MapTree{.catalog = context_.tree->catalog});
   }
 
   GenerationSet list_generations() const {

@@ -332,6 +332,15 @@ TEST_F(DamagedMapTest, RemainingStateOmitsTheBlocksOfARevertToALostSnapshot) {
   EXPECT_THAT(read_remains(*open_remains(), {50, 2}), ElementsAre(10, 12));
 }
 
+TEST_F(DamagedMapTest, RemainingStateOfALostIndexHasTheBlocksOfTheCheckpointsStripes) {
+  write_checkpoint_and_record();
+  holder.reset();
+  ASSERT_NO_FATAL_FAILURE(lose_page(find_map_page(decode_index_page)));
+  const std::unique_ptr<BackendVolume> volume = open_remains();
+  EXPECT_THAT(read_remains(*volume, {49, 2}), ElementsAre(10, 11));
+  EXPECT_THAT(list_unverified_ranges(*volume), ElementsAre(BlockRange{0, 50}, BlockRange{60, 940}));
+}
+
 TEST_F(DamagedMapTest, StripesOfALostLastRecordCountIfTheLogIsTrimmedBeyondTheOthers) {
   write_blocks({0, 10}, 10);
   write_blocks({0, 70}, 11);
