@@ -96,6 +96,10 @@ class LostMetadataSalvageTest : public JournalLossFixture {
   }
 
   std::vector<SimulatedNode*> list_root_nodes(const proto::VolumeRecord& record) {
+    return list_group_nodes(record.root_group_id());
+  }
+
+  std::vector<SimulatedNode*> list_group_nodes(std::uint64_t group_id) {
     SimulatedMetadataStore metadata_store(cluster->get_metadata_server(),
                                           cluster->get_operator_loop());
     stripe::TableStore table_store(metadata_store);
@@ -103,7 +107,7 @@ class LostMetadataSalvageTest : public JournalLossFixture {
     const stripe::GroupTable& table = table_store.get_table();
     std::vector<SimulatedNode*> nodes;
     for (const proto::GroupMember& member :
-         table.find_group(stripe::GroupId{record.root_group_id()})->members()) {
+         table.find_group(stripe::GroupId{group_id})->members()) {
       nodes.push_back(
           &cluster->get_node(table.find_drive(stripe::DriveId{member.drive_id()})->node_name()));
     }
@@ -529,7 +533,8 @@ TEST_F(LostMetadataSalvageTest, CopyOfADestroyedRootIsOutdatedIfTheEndOfItsLogIs
 
 class CloneSalvageTest : public LostMetadataSalvageTest {
  protected:
-  // "source" becomes a clone whose root shares no node with that of its image.
+  // "source" becomes a clone whose root shares no node with that of its image, and whose checkpoint
+  // survives that one's loss.
   void SetUp() override {
     options.storage_count = 9;
     start_cluster({0, 64}, kMiB);
@@ -538,7 +543,14 @@ class CloneSalvageTest : public LostMetadataSalvageTest {
     const auto is_image_node = [this](const SimulatedNode* node) {
       return std::ranges::count(image_root_nodes, node) > 0;
     };
-    while (std::ranges::any_of(list_root_nodes(read_source()), is_image_node)) {
+    const auto depends_on_image_nodes = [&] {
+      simulator.run_for(1s);
+      const proto::Root root = read_source_root();
+      return std::ranges::any_of(list_root_nodes(read_source()), is_image_node) ||
+             (root.has_checkpoint() &&
+              std::ranges::all_of(list_group_nodes(root.checkpoint().group_id()), is_image_node));
+    };
+    while (depends_on_image_nodes()) {
       delete_volume("source");
       attach_new_clone("source", "base", "host0");
     }
@@ -548,7 +560,8 @@ class CloneSalvageTest : public LostMetadataSalvageTest {
 };
 
 TEST_F(CloneSalvageTest, CopyOfACloneWithoutARootHasTheBlocksOfItsParent) {
-  write_blocks("source", {10, 4}, 2);
+  // A smaller stripe is replicated, and may be lost with the root.
+  write_blocks("source", {10, 32}, 2);
   apply_command(&Manager::destage_volume, "source");
   simulator.run_for(2s);
   destroy_nodes(list_root_nodes(read_source()));
@@ -558,7 +571,7 @@ TEST_F(CloneSalvageTest, CopyOfACloneWithoutARootHasTheBlocksOfItsParent) {
   EXPECT_TRUE(copy->has_outdated_blocks());
   attach_volume("copy", "host1");
   EXPECT_EQ(read_blocks("copy", {0, 10}), 1);
-  EXPECT_EQ(read_blocks("copy", {10, 4}), 2);
+  EXPECT_EQ(read_blocks("copy", {10, 32}), 2);
 }
 
 TEST_F(CloneSalvageTest, CloneOfADestroyedRootIsSalvagedAndFlattened) {
