@@ -53,6 +53,8 @@ TEST_F(NarrowingDrainTest, VolumeWhoseLogHostsLackOnlyTheManagersKeepsItsLease) 
   }
   simulator.run_for(12s);
   std::ignore = drain_storage_node(90s);
+  // The check of the holder outlasts the drain.
+  simulator.run_for(30s);
   ASSERT_EQ(read_volume_records(*cluster).front().epoch(), record.epoch());
   write_blocks("source", {1, 1}, 2);
   EXPECT_EQ(read_blocks("source", {0, 2}), 2);
