@@ -1,2 +1,2 @@
 add_component(stripe_volume LIBRARIES twinblk_stripe
-  TEST_LIBRARIES twinblk_simulation twinblk_stripe_fakes)
+  TEST_LIBRARIES twinblk_simulation twinblk_stripe_fakes twinblk_targets)

@@ -5,6 +5,7 @@
 #include "backend/volume/remaining_volume.h"
 #include "backend/volume/tests/snapshot_fixture.h"
 #include "base/block_ranges.h"
+#include "support/checkers/targets/target_check.h"
 
 namespace twinblk::stripe {
 namespace {
@@ -339,6 +340,21 @@ TEST_F(DamagedMapTest, RemainingStateOfALostIndexHasTheBlocksOfTheCheckpointsStr
   const std::unique_ptr<BackendVolume> volume = open_remains();
   EXPECT_THAT(read_remains(*volume, {49, 2}), ElementsAre(10, 11));
   EXPECT_THAT(list_unverified_ranges(*volume), ElementsAre(BlockRange{0, 50}, BlockRange{60, 940}));
+}
+
+// The summaries of the checkpoint's stripes still locate them.
+TEST_F(DamagedMapTest, RemainingStateHasTheBlocksOfALostLeaf) {
+  write_blocks({0, 4000}, 10);
+  release_volume();
+  ASSERT_NO_FATAL_FAILURE(lose_page(find_first_leaf()));
+  holder.reset();
+  const std::unique_ptr<BackendVolume> volume = open_remains();
+  int unreadable_count = 0;
+  for (std::uint64_t block = 0; block < 4000; ++block) {
+    unreadable_count += run_operation(volume->read({block, 1})).is_ok() ? 0 : 1;
+  }
+  expect_at_most("unreadable_block_count", unreadable_count, 0,
+                 ExpectedFailure{.regression_limit = 1002});
 }
 
 TEST_F(DamagedMapTest, StripesOfALostLastRecordCountIfTheLogIsTrimmedBeyondTheOthers) {

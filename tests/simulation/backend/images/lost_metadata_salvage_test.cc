@@ -1,8 +1,10 @@
 // A salvage returns what the log and the stripes hold of a volume whose map or root is lost.
 
 #include "backend/root/root_client.h"
+#include "backend/volume/format/map_format.h"
 #include "journal_loss_fixture.h"
 #include "manager/placement/table_store.h"
+#include "support/checkers/targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -222,6 +224,26 @@ TEST_F(LostMetadataSalvageTest, CloneOfALostMapKeepsItsSnapshotAfterTheMapReturn
   EXPECT_EQ(read_blocks("clone", {0, 64}), 1);
   delete_volume("clone");
   expect_nothing_leaked();
+}
+
+// Only the lost record leads to the intact one that adds the second snapshot.
+TEST_F(LostMetadataSalvageTest, EverySnapshotBeforeTheLostRecordCanBeAttached) {
+  start_cluster({0, 64});
+  create_snapshot("source@first");
+  write_checkpoint();
+  create_snapshot("source@second");
+  apply_command(&Manager::destage_volume, "source");
+  write_blocks("source", {11, 1}, 3);
+  apply_command(&Manager::destage_volume, "source");
+  ASSERT_NO_FATAL_FAILURE(corrupt_last_commit_record());
+  restart_owner();
+  simulator.run_for(20s);
+  int refused_count = 0;
+  for (const char* name : {"source@first", "source@second"}) {
+    refused_count += attach_snapshot(name).is_ok() ? 0 : 1;
+  }
+  expect_at_most("refused_snapshot_count", refused_count, 0,
+                 ExpectedFailure{.regression_limit = 1});
 }
 
 TEST_F(LostMetadataSalvageTest, SnapshotOfALostCheckpointIsRefused) {
@@ -556,10 +578,31 @@ class CloneSalvageTest : public LostMetadataSalvageTest {
     }
   }
 
+  bool has_index_page_only_on(const std::vector<SimulatedNode*>& nodes) {
+    std::map<std::uint64_t, bool> has_other_copy;  // By checksum.
+    for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+      const SimulatedDevice& device = *node->devices.front();
+      for (const std::uint64_t page : device.get_written_blocks()) {
+        const Buffer bytes = device.get_contents(page * kBlockSize, kBlockSize);
+        if (stripe::decode_index_page(bytes.get_bytes()).is_ok()) {
+          has_other_copy[compute_block_checksum(bytes.get_bytes())] |=
+              std::ranges::count(nodes, node) == 0;
+        }
+      }
+    }
+    return !std::ranges::all_of(has_other_copy, [](const auto& entry) { return entry.second; });
+  }
+
   std::vector<SimulatedNode*> image_root_nodes;
 };
 
 TEST_F(CloneSalvageTest, CopyOfACloneWithoutARootHasTheBlocksOfItsParent) {
+  // The image's map must survive the loss of the clone's root too.
+  simulator.run_for(10s);
+  while (has_index_page_only_on(list_root_nodes(read_source()))) {
+    delete_volume("source");
+    attach_new_clone("source", "base", "host0");
+  }
   // A smaller stripe is replicated, and may be lost with the root.
   write_blocks("source", {10, 32}, 2);
   apply_command(&Manager::destage_volume, "source");
