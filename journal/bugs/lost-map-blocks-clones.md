@@ -21,4 +21,7 @@
 **Fix.** It searches each ancestor whose map or root is lost, copies what it finds, and lists it as unverified. The lost catalog had the generations that the snapshot sees, and any further one could show
 the parent's later writes to another tenant. So a clone's record now stores them. A clone of an earlier release uses the remaining catalog, or else the first generation, which every snapshot sees.
 
+**The first fix left the copy unreadable.** An independent tester (a model) showed it with `salvaged_clone_is_unreadable`. Only the listed blocks were copied, so the verified ones stayed with a snapshot that no
+host can open. With a damaged ancestor, the copy now gets every block. `CopyOfACloneHasTheBlocksThatItsParentWroteAfterALostCommit` failed before. No release had it.
+
 **Tests.** `CopyOfACloneHasItsSnapshotOfALostCheckpointAndNoLaterWrite` and `CloneOfALostCheckpointIsSalvagedAndFlattened` failed before. `SnapshotOfALostCheckpointShowsNoLaterWrite` covers the earlier clones.

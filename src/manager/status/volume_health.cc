@@ -67,7 +67,7 @@ class VolumeAssessor {
     if (const int count = volume_.conversion_pass().unreadable_ranges_size();
         count > 0 && volume_.has_legacy_layer()) {
       add_loss(fmt::format(
-          "range_count={} of its unconverted blocks has no intact replica; start the storage nodes "
+          "range_count={} of its unconverted blocks is unreadable; start the storage nodes "
           "with their original devices, or overwrite the blocks that `twinblk volume salvage` "
           "lists and delete the earlier snapshots",
           count));

@@ -72,9 +72,9 @@ class SalvageScan {
     encode_root_anchor(writer_->get_commit_state().version, target_);
     // Otherwise the target would keep the source's lost stripes, or exceed the depth of a chain.
     if (target_.has_parent()) {
-      target_.set_should_flatten(name_.salvage().unreadable_block_count() > 0 ||
-                                 list_ancestor_ids(context_.cache, target_).size() >
-                                     kMaxParentCount);
+      target_.set_should_flatten(
+          source_.is_damaged || name_.salvage().unreadable_block_count() > 0 ||
+          list_ancestor_ids(context_.cache, target_).size() > kMaxParentCount);
     }
     writer_.reset();
     co_return co_await advance_epoch();
@@ -150,8 +150,8 @@ class SalvageScan {
                               .lost = Ranges(source_.is_damaged ? 1 : 0, region)};
     }
     CO_RETURN_IF_ERROR(written);
-    // A clone needs a block of its own wherever its parent may fail a read.
-    const Ranges stored = remaining_ ? remaining_->log.list_ranges(region) : written->lost;
+    const Ranges stored = remaining_ ? remaining_->log.list_ranges(region)
+                                     : list_replaced_ranges(region, written->lost);
     unverified_ranges_ = std::move(written->lost);
     if (remaining_) {
       unverified_ranges_ = subtract_ranges(unverified_ranges_, stored);
@@ -171,24 +171,32 @@ class SalvageScan {
     co_return Status();
   }
 
-  // Commits the parts of `extents` that are unverified, and zeroes for the rest of `unreadable`.
+  // A clone needs blocks of its own wherever its parent may fail a read. Hosts read nothing of a
+  // damaged ancestor's snapshot, not even its verified blocks.
+  Ranges list_replaced_ranges(BlockRange range, const Ranges& listed_ranges) const {
+    return source_.is_damaged ? Ranges(1, range) : listed_ranges;
+  }
+
+  // Commits the replaced parts of `extents`, and zeroes for the other replaced blocks.
   Future<Status> replace_blocks(BlockRange batch, std::vector<Extent> extents, Ranges& unreadable) {
-    const Ranges unverified = clip_ranges(unverified_ranges_, batch);
-    add_ranges(unreadable, unverified);
-    if (unreadable.empty()) {
+    add_ranges(unreadable, clip_ranges(unverified_ranges_, batch));
+    const Ranges replaced = list_replaced_ranges(batch, unreadable);
+    if (replaced.empty()) {
       co_return Status();
     }
     std::vector<Extent> replacements;
     for (const Extent& extent : extents) {
       for (const BlockRange part :
-           extent.is_zero() ? Ranges() : clip_ranges(unverified, extent.range)) {
+           extent.is_zero() ? Ranges() : clip_ranges(replaced, extent.range)) {
         replacements.push_back(slice_extent(extent, part));
         unreported_bytes_ += part.get_size_bytes();
-        name_.mutable_salvage()->set_has_outdated_blocks(true);
+        if (!clip_ranges(unreadable, part).empty()) {
+          name_.mutable_salvage()->set_has_outdated_blocks(true);
+        }
       }
     }
     for (const BlockRange range :
-         subtract_ranges(unreadable, merge_ranges(list_ranges(replacements)))) {
+         subtract_ranges(replaced, merge_ranges(list_ranges(replacements)))) {
       replacements.push_back({range});
     }
     sort_extents(replacements);

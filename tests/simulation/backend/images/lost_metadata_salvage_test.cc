@@ -527,6 +527,33 @@ TEST_F(LostMetadataSalvageTest, CopyOfACloneHasItsSnapshotOfALostCheckpointAndNo
   EXPECT_EQ(read_blocks("copy", {64, 64}), 0);
 }
 
+// No host can read that snapshot, so the copy needs its own entries for the verified blocks too.
+TEST_F(LostMetadataSalvageTest, CopyOfACloneHasTheBlocksThatItsParentWroteAfterALostCommit) {
+  start_cluster({0, 64}, kMiB);
+  write_checkpoint();
+  write_blocks("source", {1, 1}, 2);
+  apply_command(&Manager::destage_volume, "source");
+  const proto::Root root = read_source_root();
+  write_blocks("source", {2, 1}, 3);
+  write_blocks("source", {3, 1}, 0);
+  create_snapshot("source@later");
+  attach_new_clone("clone", "source@later");
+  corrupt_pages(root.last_commit().last_page_checksum());
+  restart_cluster([] {});
+  simulator.run_for(10s);
+  auto request = make_request<admin::v1::SalvageVolumeRequest>("clone");
+  request.set_target_name("copy");
+  const Result<admin::v1::Volume> copy = run_command(&Manager::salvage_volume, request);
+  ASSERT_OK(copy.get_status());
+  EXPECT_THAT(list_unreadable_ranges(*copy), ElementsAre(BlockRange{0, 2}, BlockRange{4, 252}));
+  attach_volume("copy", "host2");
+  EXPECT_EQ(read_blocks("copy", {2, 1}), 3);
+  EXPECT_EQ(read_blocks("copy", {3, 1}), 0);
+  EXPECT_EQ(read_blocks("copy", {4, 60}), 1);
+  ASSERT_OK(get_status(run_command(&Manager::flatten_volume,
+                                   make_request<admin::v1::FlattenVolumeRequest>("copy"))));
+}
+
 TEST_F(LostMetadataSalvageTest, CopyOfADestroyedRootIsOutdatedIfTheEndOfItsLogIsSilent) {
   options.host_count = 9;
   start_cluster({0, 64});
