@@ -23,3 +23,5 @@ of listed volumes, and delete nothing while the root of such an ancestor is miss
 **Tests.** `UnlistedVolumeDelaysNoDrainAfterItsRefusalIsAbandoned` was an expected failure. `AbandonedRefusalKeepsAnUnlistedAncestor` covers the exception.
 
 **Limits.** The wide stripes of an unlisted ancestor stay until its listed descendants are flattened or deleted. So do those of volumes that an earlier release gave up.
+An independent tester (a model) showed with `abandonment_keeps_unlisted_volumes` that nothing is deleted if the backup precedes every volume, since no id is skipped then. The drives' highest
+volume id could supply the range; that was not tried. `VolumeIsFreedIfTheBackupPrecedesEveryVolume` is an expected failure.

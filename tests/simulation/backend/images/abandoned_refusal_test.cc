@@ -2,6 +2,7 @@
 
 #include "journal_loss_fixture.h"
 #include "manager/store/metadata_history.h"
+#include "support/checkers/targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -67,6 +68,32 @@ TEST_F(AbandonedRefusalTest, DeletedParentOfAnAbandonedCloneIsFreed) {
   restore_backup();
   apply_command(&Manager::delete_volume, "source");
   expect_nothing_leaked();
+}
+
+// Such a backup has no range of ids, so the restore skips none.
+TEST_F(AbandonedRefusalTest, VolumeIsFreedIfTheBackupPrecedesEveryVolume) {
+  spdlog::set_level(spdlog::level::off);
+  cluster.emplace(simulator, options,
+                  [this](const std::string& /*host*/, const std::string& name, EventLoop& loop,
+                         BlockVolume& volume) {
+                    return std::make_unique<ScriptedGuest>(loop, volume, guests[name]);
+                  });
+  ASSERT_OK(simulator.run_until_ready(cluster->wait_for_health("ok", kTimeout)));
+  take_backup();
+  create_volume("unlisted");
+  attach_volume("unlisted", "host0");
+  write_blocks("unlisted", {0, 256}, 1);
+  apply_command(&Manager::destage_volume, "unlisted");
+  restart_cluster([this] {
+    erase_etcd();
+    exchange_journals();
+  });
+  restore_backup();
+  restore_request.set_abandon_refusals(true);
+  restore_backup();
+  simulator.run_for(120s);
+  expect_at_most("allocated_mib", static_cast<double>(get_allocated_bytes()) / kMiB, 0,
+                 ExpectedFailure{.regression_limit = 4});
 }
 
 }  // namespace
