@@ -1,8 +1,10 @@
 // A salvage returns what the log and the stripes hold of a volume whose map or root is lost.
 
 #include "backend/root/root_client.h"
+#include "backend/volume/format/map_format.h"
 #include "journal_loss_fixture.h"
 #include "manager/placement/table_store.h"
+#include "support/checkers/targets/target_check.h"
 
 namespace twinblk {
 namespace {
@@ -96,6 +98,10 @@ class LostMetadataSalvageTest : public JournalLossFixture {
   }
 
   std::vector<SimulatedNode*> list_root_nodes(const proto::VolumeRecord& record) {
+    return list_group_nodes(record.root_group_id());
+  }
+
+  std::vector<SimulatedNode*> list_group_nodes(std::uint64_t group_id) {
     SimulatedMetadataStore metadata_store(cluster->get_metadata_server(),
                                           cluster->get_operator_loop());
     stripe::TableStore table_store(metadata_store);
@@ -103,7 +109,7 @@ class LostMetadataSalvageTest : public JournalLossFixture {
     const stripe::GroupTable& table = table_store.get_table();
     std::vector<SimulatedNode*> nodes;
     for (const proto::GroupMember& member :
-         table.find_group(stripe::GroupId{record.root_group_id()})->members()) {
+         table.find_group(stripe::GroupId{group_id})->members()) {
       nodes.push_back(
           &cluster->get_node(table.find_drive(stripe::DriveId{member.drive_id()})->node_name()));
     }
@@ -218,6 +224,26 @@ TEST_F(LostMetadataSalvageTest, CloneOfALostMapKeepsItsSnapshotAfterTheMapReturn
   EXPECT_EQ(read_blocks("clone", {0, 64}), 1);
   delete_volume("clone");
   expect_nothing_leaked();
+}
+
+// Only the lost record leads to the intact one that adds the second snapshot.
+TEST_F(LostMetadataSalvageTest, EverySnapshotBeforeTheLostRecordCanBeAttached) {
+  start_cluster({0, 64});
+  create_snapshot("source@first");
+  write_checkpoint();
+  create_snapshot("source@second");
+  apply_command(&Manager::destage_volume, "source");
+  write_blocks("source", {11, 1}, 3);
+  apply_command(&Manager::destage_volume, "source");
+  ASSERT_NO_FATAL_FAILURE(corrupt_last_commit_record());
+  restart_owner();
+  simulator.run_for(20s);
+  int refused_count = 0;
+  for (const char* name : {"source@first", "source@second"}) {
+    refused_count += attach_snapshot(name).is_ok() ? 0 : 1;
+  }
+  expect_at_most("refused_snapshot_count", refused_count, 0,
+                 ExpectedFailure{.regression_limit = 1});
 }
 
 TEST_F(LostMetadataSalvageTest, SnapshotOfALostCheckpointIsRefused) {
@@ -501,6 +527,33 @@ TEST_F(LostMetadataSalvageTest, CopyOfACloneHasItsSnapshotOfALostCheckpointAndNo
   EXPECT_EQ(read_blocks("copy", {64, 64}), 0);
 }
 
+// No host can read that snapshot, so the copy needs its own entries for the verified blocks too.
+TEST_F(LostMetadataSalvageTest, CopyOfACloneHasTheBlocksThatItsParentWroteAfterALostCommit) {
+  start_cluster({0, 64}, kMiB);
+  write_checkpoint();
+  write_blocks("source", {1, 1}, 2);
+  apply_command(&Manager::destage_volume, "source");
+  const proto::Root root = read_source_root();
+  write_blocks("source", {2, 1}, 3);
+  write_blocks("source", {3, 1}, 0);
+  create_snapshot("source@later");
+  attach_new_clone("clone", "source@later");
+  corrupt_pages(root.last_commit().last_page_checksum());
+  restart_cluster([] {});
+  simulator.run_for(10s);
+  auto request = make_request<admin::v1::SalvageVolumeRequest>("clone");
+  request.set_target_name("copy");
+  const Result<admin::v1::Volume> copy = run_command(&Manager::salvage_volume, request);
+  ASSERT_OK(copy.get_status());
+  EXPECT_THAT(list_unreadable_ranges(*copy), ElementsAre(BlockRange{0, 2}, BlockRange{4, 252}));
+  attach_volume("copy", "host2");
+  EXPECT_EQ(read_blocks("copy", {2, 1}), 3);
+  EXPECT_EQ(read_blocks("copy", {3, 1}), 0);
+  EXPECT_EQ(read_blocks("copy", {4, 60}), 1);
+  ASSERT_OK(get_status(run_command(&Manager::flatten_volume,
+                                   make_request<admin::v1::FlattenVolumeRequest>("copy"))));
+}
+
 TEST_F(LostMetadataSalvageTest, CopyOfADestroyedRootIsOutdatedIfTheEndOfItsLogIsSilent) {
   options.host_count = 9;
   start_cluster({0, 64});
@@ -529,7 +582,8 @@ TEST_F(LostMetadataSalvageTest, CopyOfADestroyedRootIsOutdatedIfTheEndOfItsLogIs
 
 class CloneSalvageTest : public LostMetadataSalvageTest {
  protected:
-  // "source" becomes a clone whose root shares no node with that of its image.
+  // "source" becomes a clone whose root shares no node with that of its image, and whose checkpoint
+  // survives that one's loss.
   void SetUp() override {
     options.storage_count = 9;
     start_cluster({0, 64}, kMiB);
@@ -538,17 +592,46 @@ class CloneSalvageTest : public LostMetadataSalvageTest {
     const auto is_image_node = [this](const SimulatedNode* node) {
       return std::ranges::count(image_root_nodes, node) > 0;
     };
-    while (std::ranges::any_of(list_root_nodes(read_source()), is_image_node)) {
+    const auto depends_on_image_nodes = [&] {
+      simulator.run_for(1s);
+      const proto::Root root = read_source_root();
+      return std::ranges::any_of(list_root_nodes(read_source()), is_image_node) ||
+             (root.has_checkpoint() &&
+              std::ranges::all_of(list_group_nodes(root.checkpoint().group_id()), is_image_node));
+    };
+    while (depends_on_image_nodes()) {
       delete_volume("source");
       attach_new_clone("source", "base", "host0");
     }
+  }
+
+  bool has_index_page_only_on(const std::vector<SimulatedNode*>& nodes) {
+    std::map<std::uint64_t, bool> has_other_copy;  // By checksum.
+    for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+      const SimulatedDevice& device = *node->devices.front();
+      for (const std::uint64_t page : device.get_written_blocks()) {
+        const Buffer bytes = device.get_contents(page * kBlockSize, kBlockSize);
+        if (stripe::decode_index_page(bytes.get_bytes()).is_ok()) {
+          has_other_copy[compute_block_checksum(bytes.get_bytes())] |=
+              std::ranges::count(nodes, node) == 0;
+        }
+      }
+    }
+    return !std::ranges::all_of(has_other_copy, [](const auto& entry) { return entry.second; });
   }
 
   std::vector<SimulatedNode*> image_root_nodes;
 };
 
 TEST_F(CloneSalvageTest, CopyOfACloneWithoutARootHasTheBlocksOfItsParent) {
-  write_blocks("source", {10, 4}, 2);
+  // The image's map must survive the loss of the clone's root too.
+  simulator.run_for(10s);
+  while (has_index_page_only_on(list_root_nodes(read_source()))) {
+    delete_volume("source");
+    attach_new_clone("source", "base", "host0");
+  }
+  // A smaller stripe is replicated, and may be lost with the root.
+  write_blocks("source", {10, 32}, 2);
   apply_command(&Manager::destage_volume, "source");
   simulator.run_for(2s);
   destroy_nodes(list_root_nodes(read_source()));
@@ -558,7 +641,7 @@ TEST_F(CloneSalvageTest, CopyOfACloneWithoutARootHasTheBlocksOfItsParent) {
   EXPECT_TRUE(copy->has_outdated_blocks());
   attach_volume("copy", "host1");
   EXPECT_EQ(read_blocks("copy", {0, 10}), 1);
-  EXPECT_EQ(read_blocks("copy", {10, 4}), 2);
+  EXPECT_EQ(read_blocks("copy", {10, 32}), 2);
 }
 
 TEST_F(CloneSalvageTest, CloneOfADestroyedRootIsSalvagedAndFlattened) {
