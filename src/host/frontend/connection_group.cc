@@ -22,11 +22,14 @@ std::optional<uid_t> find_unprivileged_peer(int socket) {
 
 Status ConnectionGroup::admit_peer(int socket) {
   const std::optional<uid_t> user_id = find_unprivileged_peer(socket);
-  if (!user_id || user_id == last_user_id_) {
+  const auto is_of_other_user = [&user_id](const Connection& connection) {
+    return connection.unprivileged_user_id_ && connection.unprivileged_user_id_ != user_id;
+  };
+  if (!user_id || std::ranges::none_of(open_connections_, is_of_other_user)) {
     return {};
   }
   detect_hangups();
-  if (open_connections_.empty()) {
+  if (std::ranges::none_of(open_connections_, is_of_other_user)) {
     return {};
   }
   return make_error(ErrorCode::kPermissionDenied,
@@ -34,9 +37,7 @@ Status ConnectionGroup::admit_peer(int socket) {
 }
 
 void ConnectionGroup::add_connection(Connection& connection, int socket) {
-  if (const std::optional<uid_t> user_id = find_unprivileged_peer(socket)) {
-    last_user_id_ = user_id;
-  }
+  connection.unprivileged_user_id_ = find_unprivileged_peer(socket);
   if (socket >= 0 && !epoll_.is_valid()) {
     epoll_ = FileDescriptor(epoll_create1(EPOLL_CLOEXEC));
   }

@@ -30,10 +30,15 @@ class ConnectionGroup {
 
    protected:
     ~Connection() = default;
+
+   private:
+    friend class ConnectionGroup;
+    std::optional<uid_t> unprivileged_user_id_;
   };
 
-  // Call it before serving a new connection. While the export is open, it admits only root, this
-  // process's user and the other user who has connected last.
+  // Call it before serving a new connection. It refuses an unprivileged user while another one is
+  // connected. A connection of root or of this process's user excludes nobody, because after a
+  // restart it can precede that of the volume's VM.
   Status admit_peer(int socket);
   // `socket` is the connection's descriptor, or -1.
   void add_connection(Connection& connection, int socket);
@@ -62,7 +67,6 @@ class ConnectionGroup {
   FileDescriptor epoll_;
   bool has_unwatched_connection_ = false;
   bool has_started_request_ = false;
-  std::optional<uid_t> last_user_id_;
   Condition progress_;
   OverwriteTracker overwrites_;
 };

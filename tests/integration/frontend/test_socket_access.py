@@ -2,9 +2,9 @@
 
 import grp
 import os
-import socket
-import struct
 import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -52,35 +52,46 @@ def socket_path(cluster: LocalCluster) -> Path:
     return Path(get_socket_path(volume.nbd_uri))
 
 
+@contextmanager
+def hold_connection(path: Path, user_id: int) -> Iterator[None]:
+    """Keeps a connection of `user_id` open, to which the host has answered."""
+    request = "s.send(struct.pack('<III', 1, 1, 0));" if path.suffix == ".vhu" else ""
+    script = (f"import socket, struct; s = socket.socket(socket.AF_UNIX); s.connect({path.name!r});"
+              f"{request} assert s.recv(20); print(flush=True); input()")
+    with subprocess.Popen(
+        ["/usr/bin/python3", "-c", script], cwd=path.parent, user=user_id,
+        group=path.stat().st_gid, extra_groups=[], stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+    ) as holder:
+        assert holder.stdout is not None and holder.stdout.readline() == b"\n"
+        yield
+        holder.communicate(b"\n", timeout=60)
+
+
 def test_second_user_cannot_read_a_volume_that_another_has_open(socket_path: Path) -> None:
     group_id = socket_path.stat().st_gid
     vhost_user_path = next(socket_path.parent.glob("*.vhu"))
     assert read_as_other_user(socket_path, OTHER_GROUP_ID) == b""
-    with connect_nbd(f"nbd+unix:///?socket={socket_path}"):
-        assert read_as_other_user(socket_path, group_id) == b""
-        assert not is_vhost_user_served(vhost_user_path, group_id)
-    with socket.socket(socket.AF_UNIX) as frontend:
-        frontend.connect(str(vhost_user_path))
-        frontend.send(struct.pack("<III", 1, 1, 0))
-        assert frontend.recv(20)
-        assert read_as_other_user(socket_path, group_id) == b""
-    assert is_vhost_user_served(vhost_user_path, group_id)
-
-    # The user who has it open may connect again, and so may root.
-    with subprocess.Popen(
-        ["/usr/bin/python3", "-m", "nbd", "-u", f"nbd+unix:///?socket={socket_path.name}",
-         "-c", "print(flush=True); input()"],
-        cwd=socket_path.parent, user=OTHER_USER_ID, group=group_id, extra_groups=[],
-        stdin=subprocess.PIPE, stdout=subprocess.PIPE,
-    ) as holder:
-        assert holder.stdout is not None and holder.stdout.readline() == b"\n"
-        with connect_nbd(f"nbd+unix:///?socket={socket_path}") as guest:
-            assert guest.pread(4, 0) == b"data"
+    for path in (socket_path, vhost_user_path):
+        with hold_connection(path, OTHER_USER_ID + 1):
+            assert read_as_other_user(socket_path, group_id) == b""
+            assert not is_vhost_user_served(vhost_user_path, group_id)
+            with connect_nbd(f"nbd+unix:///?socket={socket_path}") as root_guest:
+                assert root_guest.pread(4, 0) == b"data"
+        assert is_vhost_user_served(vhost_user_path, group_id)
+        with hold_connection(path, OTHER_USER_ID):
             assert read_as_other_user(socket_path, group_id) == b"data"
-        holder.communicate(b"\n", timeout=60)
 
 
-def test_second_user_cannot_read_a_volume_that_nobody_has_open(socket_path: Path) -> None:
-    contents = read_as_other_user(socket_path, socket_path.stat().st_gid)
-    with expect_known_bug("socket_group opens every unused volume"):
+def test_root_keeps_no_user_out(socket_path: Path) -> None:
+    """As after a restart of the host, when a mapping reconnects before the VM."""
+    with (connect_nbd(f"nbd+unix:///?socket={socket_path}"),
+          hold_connection(socket_path, OTHER_USER_ID)):
+        assert is_vhost_user_served(next(socket_path.parent.glob("*.vhu")),
+                                    socket_path.stat().st_gid)
+
+
+def test_second_user_cannot_read_a_volume_that_only_root_has_open(socket_path: Path) -> None:
+    with connect_nbd(f"nbd+unix:///?socket={socket_path}"):
+        contents = read_as_other_user(socket_path, socket_path.stat().st_gid)
+    with expect_known_bug("socket_group opens every volume without an unprivileged user"):
         assert contents == b""
