@@ -13,3 +13,7 @@ gives and takes one such member at a time. A move for the count no longer fills 
 since the moves broke up the only replicated group without a full member and then stopped.
 
 **Cost.** A cluster above 60% copies data after it grows, as repair traffic.
+
+**What remains.** An independent tester (a model; part: core) showed with `three_node_cluster_never_rebalances` that a full cluster of three drives gains nothing from one or two more.
+It has one group, so a move only exchanges a full drive for an empty one. It needs several groups on the same drives, or stripes that move between groups; neither was tried.
+`FullClusterOfThreeServersGainsSpaceFromTwoMore` is an expected failure.

@@ -44,6 +44,7 @@ during a step that would soon have stopped it. Real overload of a host's back th
 
 Its small volumes made 25 commits a second of three blocks each, and its large ones were held at their paid rates. Their budgets hold about 0.4 s of the paid rate, and on a
 saturated backend 86% of such a budget was the reserve for a node's failure, which it cannot cover anyway. That reserve now shrinks between 1 s and 0.5 s of the paid rate.
+It stays behind a queue in a thread or on a link: there it absorbs the stalls of collection, and `StorageCpuOverloadTest` fell to 0.67 and less without it.
 
 | `OverloadTest/Backend` | Goodput, seeds 1 to 4 | Of the peak | Seeds that miss |
 |---|---|---|---|

@@ -14,6 +14,8 @@ are at most half of what the rebuild of any one server would leave, if it spread
 **Several servers.** The limit now covers the rebuild of the largest rack and of one more server, which is the failure model. That alone left
 `AdmittedDataFitsAfterTheRebuildOfSeveralServers` at 0.25: its host admits the 1 MiB that a volume gets with any share, and repair left only 0.9 MiB of its small drives.
 The margin is now at least 2 MiB, or an eighth of a smaller drive. `SharesFitIntoWhatTheRebuildOfARackAndAServerLeaves` covers the limit.
+My first version subtracted a rack's whole size, which an independent tester (a model) noticed by reading: one large rack left an empty cluster only the margins
+(`UnusableSpaceOfALargeRackLimitsNoShare`).
 
 **What remains.** The rebuild of further servers can still take more, if the host cannot destage during all of it. Its commit then waits until another volume frees space, a lost
 server returns or a drive is added.

@@ -57,6 +57,9 @@ Future<> DestagePacer::follow_throttling() {
     if (!throttling_.is_host_saturated) {
       saturation_timer_ = loop_.sleep_for(kSaturationMemory);
     }
+    if (throttling_.has_transit_queue) {
+      transit_queue_timer_ = loop_.sleep_for(kSaturationMemory);
+    }
     callbacks_.on_throttling();
     co_await loop_.sleep_for(kThrottledRoundDuration);
     overhead_ratio_ = callbacks_.get_overhead_ratio();

@@ -40,6 +40,8 @@ class DestagePacer {
   std::optional<BackendThrottling> get_throttling() const;
   // True for some seconds after saturated storage nodes have delayed the volume.
   bool is_backend_saturated() const { return saturation_timer_.is_pending(); }
+  // The same for a queue in a thread or on a link.
+  bool has_transit_queue() const { return transit_queue_timer_.is_pending(); }
   // True if the budget is nearly full because the backend's latency limits the rounds' rate.
   bool is_latency_bound() const { return loop_.get_time() < latency_bound_expiry_; }
 
@@ -65,6 +67,7 @@ class DestagePacer {
   TimePoint throttling_expiry_;
   TimePoint latency_bound_expiry_;
   Future<> saturation_timer_;
+  Future<> transit_queue_timer_;
   Future<> throttling_updates_;
 };
 

@@ -80,6 +80,7 @@ void Destager::adjust_usage(DirtyUsage& usage) const {
   ShardContext& context = scope_.context;
   context.granted_budget_bytes -= std::exchange(counted_budget_bytes_, usage.budget_bytes);
   context.granted_budget_bytes += usage.budget_bytes;
+  usage.has_transit_queue = pacer_.has_transit_queue();
   const Sequence trimmed = index_.get_trim_sequence();
   // A budget that is mostly a reserve for stalls has short spans.
   const bool is_small = usage.get_burst_fraction(pacer_.get_rate().paid_iops) < 0.5;

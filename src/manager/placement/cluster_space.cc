@@ -171,21 +171,30 @@ std::uint64_t SpaceTracker::compute_bytes_after_rebuild(const GroupTable& table,
     return available_bytes;
   }
   // A lost server takes its free space with it, and its data moves to the others.
-  std::vector<std::uint64_t> node_bytes(view.get_node_count());
-  std::vector<std::uint64_t> rack_bytes(view.get_rack_count());
+  std::vector<DriveSpace> nodes(view.get_node_count());
+  std::vector<DriveSpace> racks(view.get_rack_count());
   for (const DriveView& drive : view.get_drives()) {
     if (const auto known = drives_.find(drive.get_id());
         known != drives_.end() && !drive.is_rebuilt) {
-      const std::uint64_t size_bytes =
-          known->second.allocated_bytes + known->second.available_bytes;
-      node_bytes[drive.node_index] += size_bytes;
-      rack_bytes[drive.rack_index] += size_bytes;
+      for (DriveSpace* domain : {&nodes[drive.node_index], &racks[drive.rack_index]}) {
+        domain->allocated_bytes += known->second.allocated_bytes;
+        domain->available_bytes += known->second.available_bytes;
+      }
     }
   }
+  // A domain has at most one replica of a stripe, so the rest of its free space was never counted.
+  const auto find_max_loss_bytes = [available_bytes](const std::vector<DriveSpace>& domains) {
+    std::uint64_t loss_bytes = 0;
+    for (const DriveSpace& domain : domains) {
+      loss_bytes = std::max(
+          loss_bytes, domain.allocated_bytes + std::min(domain.available_bytes, available_bytes));
+    }
+    return loss_bytes;
+  };
   // The failure model has a rack and one more server, which counts if over three racks remain.
   const bool has_second_rebuild = view.get_rack_count() > kReplicatedCode.get_unit_count() + 1;
   const std::uint64_t rebuilt_bytes =
-      (std::ranges::max(rack_bytes) + (has_second_rebuild ? std::ranges::max(node_bytes) : 0)) /
+      (find_max_loss_bytes(racks) + (has_second_rebuild ? find_max_loss_bytes(nodes) : 0)) /
       kReplicatedCode.get_unit_count();
   const std::uint64_t margin_bytes =
       compute_group_bytes(table, kReplicatedCode, [](const DriveSpace& drive) {

@@ -44,7 +44,7 @@ class SpaceTracker {
       const GroupTable& table, ErasureCode code,
       absl::FunctionRef<std::uint64_t(const DriveSpace&)> get_drive_bytes) const;
   GuestSpace compute_guest_space(const GroupTable& table, ErasureCode code) const;
-  // The part of `available_bytes` that the rebuild of any one server would leave.
+  // The part of `available_bytes` that the rebuild of a rack and a server would leave.
   std::uint64_t compute_bytes_after_rebuild(const GroupTable& table, const FleetView& view,
                                             std::uint64_t available_bytes) const;
 

@@ -251,6 +251,19 @@ TEST(SpaceTrackerTest, SharesFitIntoWhatTheRebuildOfARackAndAServerLeaves) {
   EXPECT_GT(tracker.get_space()->host_share_bytes(), TestFleet::kDriveSizeBytes / 20);
 }
 
+TEST(SpaceTrackerTest, UnusableSpaceOfALargeRackLimitsNoShare) {
+  TestFleet fleet(/*server_count=*/4, /*rack_count=*/4);
+  for (int count = 0; count < 9; ++count) {
+    fleet.add_server(/*rack_index=*/0);
+  }
+  ASSERT_TRUE(fleet.commit_plans_until_settled());
+  SpaceTracker tracker;
+  tracker.update_space(fleet.get_table(), fleet.make_view(), /*host_count=*/1, /*volume_count=*/1);
+  // The three small racks hold one drive of replicated data.
+  EXPECT_GT(tracker.get_space()->host_share_bytes(), TestFleet::kDriveSizeBytes / 4);
+  EXPECT_LE(tracker.get_space()->host_share_bytes(), TestFleet::kDriveSizeBytes);
+}
+
 TEST(GroupPlannerTest, FullFleetSpreadsEachDriveAndAChangeCostsItsOwnSize) {
   TestFleet fleet(/*server_count=*/600, /*rack_count=*/30, /*drives_per_server=*/12);
   while (fleet.commit_plan() > 0) {

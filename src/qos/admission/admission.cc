@@ -100,10 +100,12 @@ double DirtyUsage::get_burst_fraction(std::uint64_t paid_iops) const {
   const bool has_min_reserve = kMinReserveSeconds * fraction_per_second <= 1 - kUndelayedFraction;
   const double steady_fraction =
       std::max(1 - kReserveSeconds * fraction_per_second, has_min_reserve ? kUndelayedFraction : 0);
-  const double min_fraction = std::lerp(
-      kMinBurstFraction, kUnreservedBurstFraction,
-      std::clamp((fraction_per_second - 1 / kMinUsefulBudgetSeconds) * kMinUsefulBudgetSeconds, 0.0,
-                 1.0));
+  const double min_fraction =
+      has_transit_queue ? kMinBurstFraction
+                        : std::lerp(kMinBurstFraction, kUnreservedBurstFraction,
+                                    std::clamp((fraction_per_second - 1 / kMinUsefulBudgetSeconds) *
+                                                   kMinUsefulBudgetSeconds,
+                                               0.0, 1.0));
   return std::clamp(steady_fraction / kSteadyFraction, min_fraction, 1.0);
 }
 

@@ -20,6 +20,8 @@ struct DirtyUsage {
   bool admits_only_discards = false;  // The backend has no space for further dirty data (B8).
   std::uint64_t credited_bytes = 0;   // Still in the log, but left out of cost_bytes.
   bool is_space_exhausted = false;    // Even the partial blocks of a discard must wait (B8).
+  // A link or a CPU limits destage, so collection can stall it for longer than the drives do.
+  bool has_transit_queue = false;
 
   std::uint64_t get_record_limit(std::uint64_t paid_iops) const;
   // Of the budget or of the record limit, whichever is fuller.

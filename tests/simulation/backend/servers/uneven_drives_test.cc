@@ -75,6 +75,19 @@ TEST_P(UnevenDrivesTest, GrownClusterStopsAdmissionAndCollectsGarbage) {
   expect_partial_discards_to_resume_writes();
 }
 
+TEST_P(UnevenDrivesTest, FullClusterOfThreeServersGainsSpaceFromTwoMore) {
+  start_cluster({.seed = GetParam(), .server_count = 3, .drive_size_bytes = 32 * kMiB});
+  ASSERT_NO_FATAL_FAILURE(fill_cluster());
+  const auto first_end_block = static_cast<double>(end_block_);
+  cluster_->add_server(/*rack_index=*/3);
+  cluster_->add_server(/*rack_index=*/4);
+  get_simulator().run_for(60s);
+  ASSERT_NO_FATAL_FAILURE(fill_cluster());
+  // Five drives can hold 5/3 of the data. A ratio of one means that the new ones stay empty.
+  expect_at_least("capacity_ratio", static_cast<double>(end_block_) / first_end_block, 1.5,
+                  ExpectedFailure{.regression_limit = 1});
+}
+
 TEST_P(UnevenDrivesTest, GrownClusterFillsItsNewDrives) {
   constexpr std::size_t kOldServerCount = 6;
   constexpr std::size_t kNewServerCount = 3;
