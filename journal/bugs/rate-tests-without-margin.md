@@ -62,6 +62,10 @@ The remaining spread is the reference's. Its volumes merge at the same time, so 
 | Merges start at 20 undersized stripes instead of 8 | 4% more goodput, but windows of 0.35 to 0.7 |
 | Spans of half or three quarters of a small budget | `HostCpu`'s windows stayed at 0.24 to 0.55 |
 
+`StorageCpuOverloadTest` still missed with 2 of 8 seeds. Maintenance stopped yielding after 70 ms without a write of destage, but behind a queue the update of the root
+takes longer than that. Four merges then queued 0.7 s of work ahead of every commit. With 400 ms its worst window is 0.98 to 1.34 for 16 seeds, of which 8 were new.
+`GoodputReturnsAfterFaults` missed two of its three cases with that, in one schedule.
+
 In `HostCpu`, no commit waits for a limit. All volumes merge at once for 2 s, and a commit of 111 blocks then takes up to 380 ms of the shared thread instead of 85.
 
 `backend_latency` recurred for a writer that got its paid rate. It is now reported only below that rate, and `LatencyReportTest` passes.
