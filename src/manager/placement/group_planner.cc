@@ -453,7 +453,8 @@ class GroupPlanner {
     std::erase_if(drives, [&](const DriveView* drive) {
       return max_fill <= kMaxUnbalancedFill || 1 - get_fill(drive) < kMinFreeRatio * (1 - max_fill);
     });
-    std::ranges::stable_sort(drives, {}, get_fill);
+    std::ranges::sort(drives, {},
+                      [&](const DriveView* drive) { return std::pair(get_fill(drive), drive); });
     drives.resize(std::min(drives.size(), kMaxRebalancedDriveCount));
     return drives;
   }
