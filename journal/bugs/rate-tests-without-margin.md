@@ -44,6 +44,7 @@ during a step that would soon have stopped it. Real overload of a host's back th
 
 Its small volumes made 25 commits a second of three blocks each, and its large ones were held at their paid rates. Their budgets hold about 0.4 s of the paid rate, and on a
 saturated backend 86% of such a budget was the reserve for a node's failure, which it cannot cover anyway. That reserve now shrinks between 1 s and 0.5 s of the paid rate.
+It stays behind a queue in a thread or on a link: there it absorbs the stalls of collection, and `StorageCpuOverloadTest` fell to 0.67 and less without it.
 
 | `OverloadTest/Backend` | Goodput, seeds 1 to 4 | Of the peak | Seeds that miss |
 |---|---|---|---|
@@ -60,6 +61,10 @@ The remaining spread is the reference's. Its volumes merge at the same time, so 
 | Collection is deferred while the drives have a price | 3% more goodput |
 | Merges start at 20 undersized stripes instead of 8 | 4% more goodput, but windows of 0.35 to 0.7 |
 | Spans of half or three quarters of a small budget | `HostCpu`'s windows stayed at 0.24 to 0.55 |
+
+`StorageCpuOverloadTest` still missed with 2 of 8 seeds. Maintenance stopped yielding after 70 ms without a write of destage, but behind a queue the update of the root
+takes longer than that. Four merges then queued 0.7 s of work ahead of every commit. With 400 ms its worst window is 0.98 to 1.34 for 16 seeds, of which 8 were new.
+`GoodputReturnsAfterFaults` missed two of its three cases with that, in one schedule.
 
 In `HostCpu`, no commit waits for a limit. All volumes merge at once for 2 s, and a commit of 111 blocks then takes up to 380 ms of the shared thread instead of 85.
 
