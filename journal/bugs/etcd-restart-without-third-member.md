@@ -26,3 +26,6 @@ replaces a second one that dies.
 
 `EtcdMaintenanceTest.OperatorRestoresTheQuorumAfterOneDeathAndOneRestart` follows the advice in the log, and
 then adds a replacement. The wait before that is its expected failure.
+
+A second reader (a model) found that the argument holds only for the members' own disks. The fix that is left to try starts with a majority, and lets the managers act only after a quorum of
+metadata replicas has confirmed its position. The coded attempt lacked that half.

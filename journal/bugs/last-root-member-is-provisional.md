@@ -11,9 +11,12 @@ The eviction gained nothing: one member cannot commit, and a joining one needs o
 
 **Test.** `LastRootMemberTest.ExchangedDisksThatReturnNeedNoOperator` failed before. The seed has had another schedule since. No cost is known.
 
-## A wait that is needed
+## A wait that remains (open)
 
 Seed 5000194 of cd8e8948 fails. One member was evicted for a hung device, a second restarted, and the third could not load its corrupt drive.
-The restarted member cannot rule out its own rollback, and only the corrupt drive could show it. So the group waits, the health is `critical`, and `status` names
+The restarted member cannot rule out its own rollback. So the group waits, the health is `critical`, and `status` names
 `node abandon`; replacing the drive ends the wait too. The simulated operator does neither, and was left unchanged.
-`RestartedMemberWaitsUntilTheLostOneIsReplaced` asserts the report and the recovery.
+`RestartedMemberWaitsUntilTheLostOneIsReplaced` is the expected failure, and asserts the report and the recovery.
+
+I called this wait necessary, which a second reader (a model) refuted: the anchor shows a rollback too. The fix that is left to try serves a lease that has read its anchor. It needs the
+rule that failed twice in [commits-wait-for-manager](commits-wait-for-manager.md).

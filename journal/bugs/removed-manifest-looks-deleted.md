@@ -26,9 +26,9 @@ Confirming the backups of earlier releases afterwards: their programs delete no 
 The rejection above was inconsistent: the same cost was already accepted for new backups. Each `backup create` now confirms every complete backup of its
 repository that has no `incomplete/` object, by the creation's own protocol. `CreationConfirmsTheBackupsOfAnEarlierRelease` failed before. It costs three more listings.
 
-The expected failure remains for a manifest that is removed before that. Unreferenced data is no evidence. In run A, 4020294 completes a backup, and the manifest
-is removed by accident. In run B, `backup delete` ends while the creation is paused before its first pack; the creation then writes all packs and indexes, and
-fails its check or is killed before the manifest. The repository has the same objects, and `backup delete` contacts no node. Only A has lost a backup.
+The expected failure remains for a manifest that is removed before that. I argued that unreferenced data is no evidence, since a creation that is deleted and killed leaves the same. A second reader (a model)
+refuted that: such a deletion leaves a marker, and a false report is a cost that this file already accepts. The fix that is left to try lets `verify` report, and the collection keep, indexes that
+no manifest or marker explains. Only a backup without objects of its own would stay undetectable.
 
 A tester of the fixes showed the accepted cost with `previous_deletion_looks_like_damage.py`: once a repository has a new backup, any backup that the program of 4020294 deletes is listed as
 damaged until it is deleted again. That leaves the same objects as a lost manifest of an unchanged snapshot, so the upgrade steps replace those programs together.

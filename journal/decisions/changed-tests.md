@@ -369,3 +369,23 @@ that skips a full drive. `test_csi.py` still lacks a block volume that is read-o
 reversed, and has had no further review.
 
 The reader broke seven of twelve arguments that no fix is possible. Each bug's file now names the fix that is left to try.
+
+## Review of the changes after cd8e8948
+
+A model that wrote none of these changes read them. It built and ran nothing. Its full tables are in `bugs/reproducers.tar.xz`, as `cd8e8948/second_reader/REVIEW.md`.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `PlaintextInARecoveredLog*` | Weakened, repaired | Its setup needs a race that only half of the seeds have, and an added write satisfied the precondition with ciphertext. It now repeats the original setup until the race occurs |
+| `EmptiedWitnessTest`, `OldFrontendDoesNotResume*` | Weakened, repaired | Their successors did not cover what remains. `RolledBackWitnessTest` does, and the second is back |
+| `BudgetBelowOneSecond*`, `SpareCapacityFollowsWeightsWithABudgetOfThreeSeconds` | **Weaker** | They no longer notice a fix, because some seeds now reach the target. The limits are unchanged |
+| 17 tests that roll the metadata replicas back on purpose | **Weaker setup**, accepted | They also erase the drives' positions, so they test drives of an earlier release. No test checks that a refusal by those positions erases no moved group |
+| `LaterEpochOfTheRestoredBranchHidesNoLostLog` | **Weaker**, accepted | Its workload pauses, since the root otherwise refuses the volume earlier. That order has no assertion |
+| `CopyHasTheCodedStripesOfADestroyedRoot`, `CopyOfACloneWithoutARoot*`, `CloneSalvageTest` | Wrong before, accepted | They required blocks whose three replicas could all be destroyed. The first no longer has a stripe of several records |
+| `WeakBlockTest`, `JointRollbackTest`, `HostThatMissedGrowth*`, `RepairLeaves*Margin*` | As strict for data | They follow new waits and a larger margin |
+| `UnlistedVolumeDelaysNoDrain*`, `DeletedParentOfAnAbandonedClone*` | Now assertions | They wait 90 and 180 s, where the expected failures waited 40 and 120 s |
+| About six new expected failures | **Cannot get worse** | They do notice a fix |
+| The three edits that the previous review lacked | As strict or stricter | |
+| All others | As strict or stricter | |
+
+Of six arguments that no fix is possible, two hold: removed metadata replicas, and a stale block of 0.1.0 whose other replicas are destroyed. The others' files name the fix that is left to try.

@@ -178,17 +178,23 @@ TEST_F(EncryptionCompletenessTest, FlattenOfADetachedCloneStoresNoPlaintext) {
 }
 
 TEST_F(EncryptionCompletenessTest, PlaintextInARecoveredLogIsNotReportedAsEncrypted) {
-  require_success(create_volume("plain", /*is_unencrypted=*/true));
-  attach_volume("plain", "host0");
-  write_blocks("plain", {0, 1}, kMarker);
-  auto start = start_encryption(/*returns_after_start=*/true);
-  for (std::uint64_t block = 1; !start.is_ready(); block = (block + 1) % 256) {
-    write_blocks("plain", {block, 1}, kMarker);
-    simulator.run_for(5ms);
+  // A write must race with the start of the encryption, and stay in the log.
+  for (Duration interval = 5ms; interval > 0ms; interval -= 250us) {
+    require_success(create_volume("plain", /*is_unencrypted=*/true));
+    attach_volume("plain", "host0");
+    write_blocks("plain", {0, 1}, kMarker);
+    auto start = start_encryption(/*returns_after_start=*/true);
+    for (std::uint64_t block = 1; !start.is_ready(); block = (block + 1) % 256) {
+      write_blocks("plain", {block, 1}, kMarker);
+      simulator.run_for(interval);
+    }
+    // The stored stripes are encrypted meanwhile, and the log is not destaged.
+    simulator.run_for(10s);
+    if (apply_command(&Manager::show_volume, "plain").dirty_bytes() > 0) {
+      break;
+    }
+    delete_volume("plain");
   }
-  // The stored stripes are encrypted meanwhile. That may destage every write so far.
-  simulator.run_for(10s);
-  write_blocks("plain", {1, 1}, kMarker);
   ASSERT_GT(apply_command(&Manager::show_volume, "plain").dirty_bytes(), 0);
   cluster->crash_node(cluster->get_node("host0"), CrashMode::kProcessKill);
   cluster->start_node(cluster->get_node("host0"));
