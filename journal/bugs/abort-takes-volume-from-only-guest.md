@@ -13,6 +13,9 @@ is silent or of an earlier release prevents nothing.
 
 **Limit.** An NBD client on the destination is no evidence of a guest, so its volume still returns, as documented.
 
+An abort also proceeds while the source's host is switched off, as an independent tester (a model) showed with `abort_with_stopped_source_takes_volume.py`.
+A manager cannot tell that from a crashed host process whose VM waits, for which the abort is the remedy. The guide says so.
+
 **Test.** `test_abort_does_not_take_the_volume_from_the_only_guest`.
 
 **Cost.** Such an abort waits for a survey of both hosts.
