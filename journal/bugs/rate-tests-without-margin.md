@@ -70,6 +70,15 @@ In `HostCpu`, no commit waits for a limit. All volumes merge at once for 2 s, an
 
 `backend_latency` recurred for a writer that got its paid rate. It is now reported only below that rate, and `LatencyReportTest` passes.
 
+## Small budgets with other seeds
+
+| Test, seeds 1 to 16 | Values | Declaration |
+|---|---|---|
+| `BudgetBelowOneSecond*`, worst window | 1.15, 0.31, 0.62, 1.00, 0.43, 0.37, 0.52, 0.61, 0.37, 0.57, 0.48, 0.39, 1.38, 0.50, 1.29, 1.20 | Five reach 0.9, so it is no longer deterministic |
+| `*WithABudgetOfThreeSeconds`, worst share | 0.74, 0.78, 0.73, 0.83, 0.87, 0.72, 0.71, 0.73, 0.74, 0.73, 0.86, 0.88, 0.71, 0.902, 0.75, 0.82 | It stays deterministic. Seeds 11 and 14 miss the utilization, with 0.76 and 0.82 |
+
+Before the smaller reserve, the first test gave 0.56, 0.56 and 0.61 with seeds 2 to 4, so its worst case is probably lower now.
+
 ## Open
 
 These miss with some seeds. Those that pass with the default seed keep their strict assertions. The backend's goodput, the export, the cache device, both utilizations and the
