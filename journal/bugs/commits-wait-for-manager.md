@@ -70,3 +70,5 @@ It does not help if the new version evicted a member, or for an acquisition.
 
 **Tests.** `CommitsContinueUnderAVersionThatOnlyTheHolderKnows` failed before. `CommitsContinueWithoutManagersAndOneKilledServer` is an expected failure, which also checks that the
 commit completes once a manager runs.
+
+The removal also ended `old_root_replica_keeps_group_merging.py`, in which a partial commit that skipped a storage node of 4020294 kept the health `degraded`.

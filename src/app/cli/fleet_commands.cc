@@ -151,11 +151,13 @@ Status abandon_storage(const Invocation& invocation, const std::vector<std::stri
   const std::uint32_t lost_count = response->lost_group_count();
   const std::uint32_t blocked_count = response->blocked_group_count();
   std::string text =
-      lost_count == 0 ? "No placement group is lost with these nodes alone; no data was changed.\n"
-                      : fmt::format(
-                            "{} placement groups start empty. Existing volumes fail reads "
-                            "of their blocks in them until they write those again.\n",
-                            lost_count);
+      lost_count == 0
+          ? "No placement group is lost with these nodes alone. With "
+            "--accept-data-loss, a volume whose root they have rolled back is refused.\n"
+          : fmt::format(
+                "{} placement groups start empty. Existing volumes fail reads "
+                "of their blocks in them until they write those again.\n",
+                lost_count);
   if (blocked_count > 0) {
     text += fmt::format("{} readable placement groups are rebuilt from their other devices.\n",
                         blocked_count);
