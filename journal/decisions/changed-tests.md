@@ -378,7 +378,8 @@ A model that wrote none of these changes read them. It built and ran nothing. It
 |---|---|---|
 | `PlaintextInARecoveredLog*` | Weakened, repaired | Its setup needs a race that only half of the seeds have, and an added write satisfied the precondition with ciphertext. It now repeats the original setup until the race occurs |
 | `EmptiedWitnessTest`, `OldFrontendDoesNotResume*` | Weakened, repaired | Their successors did not cover what remains. `RolledBackWitnessTest` does, and the second is back |
-| `BudgetBelowOneSecond*`, `SpareCapacityFollowsWeightsWithABudgetOfThreeSeconds` | **Weaker** | They no longer notice a fix, because some seeds now reach the target. The limits are unchanged |
+| `BudgetBelowOneSecond*` | **Weaker** | It no longer notices a fix, because 5 of 16 seeds reach the target. Its limit is unchanged. Its worst window fell from 0.56 to 0.31, on other seeds, probably by the smaller reserve |
+| `test_socket_access.py` | Expected failure again | The fix that refused a second user beside root locked VMs out, so the assertion covers only an unprivileged first user |
 | 17 tests that roll the metadata replicas back on purpose | **Weaker setup**, accepted | They also erase the drives' positions, so they test drives of an earlier release. No test checks that a refusal by those positions erases no moved group |
 | `LaterEpochOfTheRestoredBranchHidesNoLostLog` | **Weaker**, accepted | Its workload pauses, since the root otherwise refuses the volume earlier. That order has no assertion |
 | `CopyHasTheCodedStripesOfADestroyedRoot`, `CopyOfACloneWithoutARoot*`, `CloneSalvageTest` | Wrong before, accepted | They required blocks whose three replicas could all be destroyed. The first no longer has a stripe of several records |

@@ -16,6 +16,7 @@ from typing import Any
 
 import pytest
 
+from known_bugs import expect_known_bug
 from local_cluster import BINARY, GIB, KIB, MIB, LocalCluster, Volume, wait_until
 from nbd_client import connect_nbd, verify_bytes, write_bytes
 from programs import get_program_path
@@ -263,9 +264,11 @@ def erase_encrypted_blocks(cluster: LocalCluster) -> None:
                         os.pwrite(file.fileno(), bytes(4 * KIB), offset)
 
 
-@pytest.mark.parametrize("is_stored_part_lost", [False, True])
+@pytest.mark.parametrize("is_stored_part_lost, has_short_timeout",
+                         [(False, False), (True, False), (True, True)])
 def test_restore_survives_its_host_and_resumes_after_a_kill(
-    cluster: LocalCluster, scratch_directory: Path, is_stored_part_lost: bool
+    cluster: LocalCluster, scratch_directory: Path, is_stored_part_lost: bool,
+    has_short_timeout: bool
 ) -> None:
     repository = Repository(cluster, scratch_directory)
     volume = cluster.create_volume(24 * GIB, "vm").attach()
@@ -319,6 +322,13 @@ def test_restore_survives_its_host_and_resumes_after_a_kill(
         staging.destage()
         staging.detach()
         erase_encrypted_blocks(cluster)
+    if has_short_timeout:
+        cluster.wait_until_healthy()
+        result = repository.run_json(
+            "restore", "vm@a", "--to", "vm-a", "--iops", 1000, "--timeout", 39)
+        with expect_known_bug("restore_with_a_short_timeout_skips_its_check"):
+            assert result["copied_bytes"] == 24 * 4 * KIB
+        return
 
     copied_bytes = repository.verify_restore("vm@a", blocks[0])["copied_bytes"]
     assert copied_bytes == 24 * 4 * KIB if is_stored_part_lost else 0 < copied_bytes < 24 * 4 * KIB
