@@ -15,8 +15,8 @@ constexpr double kMaxUnusedCost = 8192;
 constexpr Duration kMaxPaidBurst = std::chrono::seconds(10);
 // On a queued path, maintenance keeps this part of what remains without its factor.
 constexpr double kQueuedPathFraction = 0.5;
-// Urgent destage that writes nothing for so long probably waits for maintenance. On a queued path, the
-// update of the root between two commits can take nearly as long.
+// Urgent destage that writes nothing for so long probably waits for maintenance. On a queued path,
+// the update of the root between two commits can take nearly as long.
 constexpr Duration kMaxDestageGap = std::chrono::milliseconds(400);
 
 qos::RequestTag mark_as_maintenance(qos::RequestTag tag) {

@@ -150,8 +150,8 @@ Future<bool> wait_for_destaged_successor(AdminServices& services, std::uint64_t 
 }
 
 // Creates or deletes one snapshot. Returns false if neither is due.
-Future<Result<bool>> run_step(Operation& operation, const Schedule& schedule,
-                              ScheduleState& state, std::size_t& run_count) {
+Future<Result<bool>> run_step(Operation& operation, const Schedule& schedule, ScheduleState& state,
+                              std::size_t& run_count) {
   ManagerContext& context = operation.context;
   const Status status = co_await context.cache.synchronize();
   CO_RETURN_IF_ERROR(status);
