@@ -20,3 +20,6 @@ The restarted member cannot rule out its own rollback. So the group waits, the h
 
 I called this wait necessary, which a second reader (a model) refuted: the anchor shows a rollback too. The fix that is left to try serves a lease that has read its anchor. It needs the
 rule that failed twice in [commits-wait-for-manager](commits-wait-for-manager.md).
+
+Two more seeds end with `critical` and the advice to abandon two nodes: 5001853 of cd8e8948, and 6000033 of 5e7d785a, the only failure of 1,500. By their logs, each has one corrupt drive and an empty duplicate of
+another node. Neither was examined further.

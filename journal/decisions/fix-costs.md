@@ -19,8 +19,14 @@ virtual machine. 4 KiB writes in µs, as p50 / p99. The last column is how long 
 | 05ee76df | 52 / 113 | 190 / 1,229 | 60,244 | 0.95 | 1 s |
 | 4020294 | 52 / 106 | 183 / 1,278 | 60,242 | 0.95 | 1 s |
 | 05ee76df | 52 / 108 | 152 / 1,073 | 60,244 | 0.96 | 1 s |
+| 4020294 | 60 / 118 | 158 / 975 | 60,242 | 0.95 | 4 s |
+| 5e7d785a | 53 / 110 | 188 / 1,180 | 60,240 | 0.95 | 3 s |
+| 4020294 | 52 / 100 | 111 / 520 | 60,244 | 0.95 | 1 s |
+| 5e7d785a | 52 / 97 | 202 / 1,311 | 60,243 | 0.95 | 2 s |
+| 4020294 | 55 / 118 | 182 / 1,122 | 60,241 | 0.95 | 3 s |
+| 5e7d785a | 48 / 96 | 164 / 1,065 | 60,246 | 0.94 | 1 s |
 
-No cost is visible. Both versions collapse when the hypervisor withholds CPU time, since a full host has no margin.
+The ranges overlap. In the last series the full host's median p99 is 21% higher, which three runs do not establish. Both versions collapse when the hypervisor withholds CPU time, since a full host has no margin.
 
 Each bug's file has its other costs. The largest are that an incremental backup reads all the data that it reuses, that a volume without a witness commits its root ten times a
 second, and that a saturated backend delivers about 3% less in simulation.

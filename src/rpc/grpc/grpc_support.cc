@@ -30,11 +30,20 @@ std::string find_peer_property(const grpc::AuthContext* context, const char* nam
   return values.empty() ? std::string() : std::string(values[0].data(), values[0].size());
 }
 
-void forward_log_message(gpr_log_func_args* entry) { spdlog::debug("gRPC: {}", entry->message); }
+// gRPC's threads can also log after main returns, so this reference is never released.
+spdlog::logger& get_grpc_logger() {
+  static const auto* const logger = new std::shared_ptr<spdlog::logger>(spdlog::default_logger());
+  return **logger;
+}
+
+void forward_log_message(gpr_log_func_args* entry) {
+  get_grpc_logger().debug("gRPC: {}", entry->message);
+}
 
 }  // namespace
 
 Result<GrpcCredentials> load_grpc_credentials(const TlsOptions& tls) {
+  get_grpc_logger();  // The first call must precede the exit.
   gpr_set_log_function(forward_log_message);
   // Debian's Abseil checks the lock order of gRPC's mutexes by default, under one global lock.
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
