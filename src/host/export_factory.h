@@ -20,6 +20,8 @@ struct ExportName {
 struct EarlierGuest {
   std::string socket_path;
   std::string instance;  // Of its export.
+  // False after an earlier release. The export may be of another host with the same directory.
+  bool is_host_known = true;
 };
 
 // Connects attached volumes to guests. A shard destroys an Export before its BlockVolume. Distinct

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <array>
 #include <charconv>
 
 #include "metadata/lease/migration_transitions.h"
@@ -13,8 +15,19 @@ namespace {
 // Most exports have returned by the first query.
 constexpr Duration kQueryInterval = std::chrono::seconds(1);
 
+bool has_export_on_any_host(const proto::VolumeRecord& record, const std::string& instance) {
+  const std::array hosts{record.attachment().host(), record.migration().source(),
+                         record.migration().destination()};
+  return std::ranges::any_of(hosts, [&](const std::string& host) {
+    // The machine generation of another host is not known.
+    const std::string prefix = format_export_instance(record.id(), get_export_id(record, host), 0);
+    return !host.empty() && (instance + "-").starts_with(prefix + "-");
+  });
+}
+
 // The read is linearizable, and an export that has ended never returns.
-Future<bool> has_export_ended(ShardContext& context, std::string instance) {
+Future<bool> has_export_ended(ShardContext& context, const EarlierGuest& guest) {
+  const std::string& instance = guest.instance;
   std::uint64_t volume_id = 0;
   std::from_chars(instance.data(), instance.data() + instance.size(), volume_id, 16);
   proto::GetVolumeRequest request;
@@ -22,6 +35,9 @@ Future<bool> has_export_ended(ShardContext& context, std::string instance) {
   const auto view = co_await context.manager.call<proto::VolumeView>(request, kQueryInterval);
   if (!view.is_ok()) {
     co_return view.get_status().get_code() == ErrorCode::kNotFound;
+  }
+  if (!guest.is_host_known) {
+    co_return !is_unverified(view->volume()) && !has_export_on_any_host(view->volume(), instance);
   }
   const std::uint64_t export_id = get_export_id(view->volume(), context.identity.host());
   co_return !is_unverified(view->volume()) &&
@@ -35,7 +51,7 @@ Future<> fail_guest_if_orphaned(ShardContext& context, ExportFactory& factory, E
     if (!factory.is_guest_waiting(guest)) {
       co_return;
     }
-    const bool has_ended = co_await has_export_ended(context, guest.instance);
+    const bool has_ended = co_await has_export_ended(context, guest);
     if (has_ended && factory.is_guest_waiting(guest)) {
       spdlog::warn("the export {} has ended; failing its guest's requests", guest.socket_path);
       co_await factory.fail_guest_requests(guest);

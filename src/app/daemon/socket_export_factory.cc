@@ -7,17 +7,22 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <tuple>
 
 #include "app/daemon/config/value_parsers.h"
 #include "host/frontend/export_socket.h"
 #include "host/frontend/nbd/nbd_server.h"
 #include "host/frontend/vhost_user/holder/frontend_record.h"
+#include "host/frontend/vhost_user/holder/overwrite_file.h"
 #include "host/frontend/vhost_user/vhost_user_server.h"
 #include "io/net/unix_socket.h"
 
 namespace twinblk {
 namespace {
+
+// Of each shard, and of all earlier processes together.
+constexpr std::size_t kMaxMarkerCount = 256;
 
 struct CombinedExport final : Export {
   bool has_connections() const override { return nbd->has_connections(); }
@@ -85,18 +90,27 @@ std::string make_socket_path(const std::filesystem::path& directory, const Expor
 
 void remove_stale_export_sockets(const std::filesystem::path& directory) {
   constexpr std::array kSuffixes{kNbdSuffix, kVhostUserSuffix};
+  std::multimap<std::filesystem::file_time_type, std::filesystem::path> markers;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
        entry.increment(error)) {
     if (std::ranges::count(kSuffixes, entry->path().extension().native()) != 0) {
       // A file that remains is in use or harmless.
       std::ignore = remove_stale_socket(entry->path());
-    } else if (std::ranges::count(kSuffixes, entry->path().stem().extension().native()) != 0 &&
-               (entry->path().extension() == kEndMarkerSuffix ||
-                (entry->path().extension() == vhost_user::kFrontendRecordSuffix &&
-                 !vhost_user::load_frontend_record(entry->path())))) {
+    } else if (std::ranges::count(kSuffixes, entry->path().stem().extension().native()) == 0) {
+      continue;
+    } else if (entry->path().extension() == kEndMarkerSuffix) {
+      std::error_code time_error;
+      markers.emplace(entry->last_write_time(time_error), entry->path());
+    } else if (entry->path().extension() == vhost_user::kFrontendRecordSuffix &&
+               !vhost_user::load_frontend_record(entry->path())) {
+      vhost_user::OverwriteFile(entry->path()).remove_file();
       unlink(entry->path().c_str());
     }
+  }
+  // The mappings of the latest ended exports can have outlived the earlier process.
+  for (; markers.size() > kMaxMarkerCount; markers.erase(markers.begin())) {
+    unlink(markers.begin()->second.c_str());
   }
 }
 
@@ -122,7 +136,6 @@ Result<std::unique_ptr<Export>> SocketExportFactory::create_export(const ExportN
 }
 
 void SocketExportFactory::create_end_marker(const std::string& socket_path) {
-  constexpr std::size_t kMaxMarkerCount = 256;
   const std::string& path = end_markers_.emplace_back(socket_path + std::string(kEndMarkerSuffix));
   // Without it, a mapping asks a manager.
   ::mknod(path.c_str(), S_IFREG | 0600, 0);
@@ -141,10 +154,14 @@ std::vector<EarlierGuest> SocketExportFactory::list_earlier_guests() const {
     if (entry->path().extension() != vhost_user::kFrontendRecordSuffix) {
       continue;
     }
-    if (const auto record = vhost_user::load_frontend_record(entry->path());
-        record && record->export_label.starts_with(prefix)) {
-      guests.push_back(
-          {directory_ / entry->path().stem(), record->export_label.substr(prefix.size())});
+    const auto record = vhost_user::load_frontend_record(entry->path());
+    const std::filesystem::path socket_path = directory_ / entry->path().stem();
+    if (record && record->export_label.starts_with(prefix)) {
+      guests.push_back({socket_path, record->export_label.substr(prefix.size())});
+    } else if (record && record->export_label.empty() && socket_path.stem().has_extension()) {
+      // The name is VOLUME.INSTANCE.vhu, and no hash.
+      guests.push_back({socket_path, socket_path.stem().extension().native().substr(1),
+                        /*is_host_known=*/false});
     }
   }
   return guests;

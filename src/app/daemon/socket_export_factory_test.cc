@@ -86,5 +86,25 @@ TEST(StaleSocketTest, OnlyExportSocketsWithoutAListenerAreRemoved) {
   std::filesystem::remove_all(directory);
 }
 
+TEST(StaleSocketTest, LatestEndMarkersAreKept) {
+  const std::filesystem::path directory = fmt::format("{}markers-{}", testing::TempDir(), getpid());
+  std::filesystem::create_directory(directory);
+  const auto get_path = [&](int index) {
+    return directory / fmt::format("a.1-{}.nbd.ended", index);
+  };
+  for (int index = 0; index < 260; ++index) {
+    std::ofstream(get_path(index)).close();
+    std::filesystem::last_write_time(
+        get_path(index), std::filesystem::file_time_type::clock::now() - std::chrono::hours(index));
+  }
+
+  remove_stale_export_sockets(directory);
+
+  for (int index = 0; index < 260; ++index) {
+    EXPECT_EQ(std::filesystem::exists(get_path(index)), index < 256) << "index=" << index;
+  }
+  std::filesystem::remove_all(directory);
+}
+
 }  // namespace
 }  // namespace twinblk

@@ -5,27 +5,42 @@
 namespace twinblk {
 namespace {
 
-// About 3 MiB. A repeated write does not omit the blocks of further ranges.
+// About 4 MiB. A repeated write does not omit the bytes of further ranges.
 constexpr std::size_t kMaxRangeCount = 65536;
+
+boost::icl::discrete_interval<std::uint64_t> make_interval(ByteRange range) {
+  return boost::icl::discrete_interval<std::uint64_t>::right_open(range.offset,
+                                                                  range.offset + range.size_bytes);
+}
 
 }  // namespace
 
-std::shared_ptr<OverwriteTracker> OverwriteTracker::start_tracking() {
+std::shared_ptr<OverwriteTracker> OverwriteTracker::start_tracking(
+    const std::vector<ByteRange>& earlier_overwrites, std::function<void(ByteRange)> on_overwrite) {
   is_tracking_ = true;
+  on_overwrite_ = std::move(on_overwrite);
+  for (const ByteRange& range : earlier_overwrites) {
+    add_overwrite(range, FetchCounter::kNotRepeated);
+  }
   return {this, [](OverwriteTracker* tracker) {
             tracker->is_tracking_ = false;
-            tracker->overwritten_blocks_.clear();
+            tracker->on_overwrite_ = nullptr;
+            tracker->counters_.clear();
           }};
 }
 
-Future<Status> OverwriteTracker::record_result(ByteRange range, Future<Status> modification) {
-  PendingOverwrite overwrite;
-  const std::uint64_t first_block = divide_rounding_up(range.offset, kBlockSize);
-  const std::uint64_t end_block = (range.offset + range.size_bytes) / kBlockSize;
-  if (first_block >= end_block || overwritten_blocks_.iterative_size() >= kMaxRangeCount) {
+void OverwriteTracker::add_overwrite(ByteRange range, FetchCounter counter) {
+  counters_.add(std::pair(make_interval(range), to_integer(counter)));
+}
+
+Future<Status> OverwriteTracker::record_result(ByteRange range, Future<Status> modification,
+                                               FetchCounter counter) {
+  if (counters_.iterative_size() >= kMaxRangeCount) {
     co_return co_await modification;
   }
-  overwrite.blocks = BlockSet::interval_type::right_open(first_block, end_block);
+  PendingOverwrite overwrite;
+  overwrite.range = range;
+  overwrite.counter = counter;
   pending_.push_back(overwrite);
   const absl::Cleanup notify_waiters = [&] {
     overwrite.unlink();
@@ -33,30 +48,38 @@ Future<Status> OverwriteTracker::record_result(ByteRange range, Future<Status> m
   };
   const Status status = co_await modification;
   if (status.is_ok() && is_tracking_) {
-    overwritten_blocks_ += overwrite.blocks;
+    if (!boost::icl::contains(counters_, make_interval(range))) {
+      on_overwrite_(range);
+    }
+    add_overwrite(range, counter);
   }
   co_return status;
 }
 
-OverwriteTracker::BlockSet OverwriteTracker::find_remaining_blocks(ByteRange range) const {
-  const BlockRange blocks = get_covering_blocks(range);
-  return BlockSet(BlockSet::interval_type::right_open(blocks.first, blocks.get_end())) -
-         overwritten_blocks_;
-}
-
-bool OverwriteTracker::has_pending_overwrite(ByteRange range) const {
-  const BlockSet remaining = find_remaining_blocks(range);
+bool OverwriteTracker::has_pending_overwrite(ByteRange range, FetchCounter counter) const {
   return std::ranges::any_of(pending_, [&](const PendingOverwrite& overwrite) {
-    return boost::icl::intersects(remaining, overwrite.blocks);
+    return overwrite.counter > counter && overwrite.range.overlaps(range) &&
+           std::ranges::any_of(list_remaining_parts(range, counter),
+                               [&](ByteRange part) { return part.overlaps(overwrite.range); });
   });
 }
 
-std::vector<ByteRange> OverwriteTracker::list_remaining_parts(ByteRange range) const {
+std::vector<ByteRange> OverwriteTracker::list_remaining_parts(ByteRange range,
+                                                              FetchCounter counter) const {
   std::vector<ByteRange> parts;
-  for (const BlockSet::interval_type& blocks : find_remaining_blocks(range)) {
-    parts.push_back(
-        limit_to_blocks(range, {boost::icl::first(blocks), boost::icl::length(blocks)}));
+  std::uint64_t offset = range.offset;
+  const auto append_until = [&](std::uint64_t end) {
+    if (offset < end) {
+      parts.push_back({offset, end - offset});
+    }
+  };
+  for (auto [entry, end] = counters_.equal_range(make_interval(range)); entry != end; ++entry) {
+    if (FetchCounter{entry->second} > counter) {
+      append_until(boost::icl::first(entry->first));
+      offset = boost::icl::last_next(entry->first);
+    }
   }
+  append_until(range.offset + range.size_bytes);
   return parts;
 }
 

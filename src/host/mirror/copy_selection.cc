@@ -81,15 +81,16 @@ std::vector<std::string> choose_hosts(const CopyClient& client, const CopySelect
 }
 
 // Prefers a third rack. A partner must have answered with a working device, since the registered
-// one of a silent host may never return. The hosts of this rack are normally not probed.
+// one of a silent host may never return. So must the hosts of this rack if `is_rack_probed`.
 void choose_witness(const CopyClient& client, std::vector<proto::Copy>& copies,
-                    const CopyReports& reports) {
+                    const CopyReports& reports, bool is_rack_probed) {
   const HostDirectory& directory = client.get_directory();
   std::vector<std::string> hosts =
       list_witness_candidates(directory, copies[0].host(), copies[1].host());
   std::erase_if(hosts, [&](const std::string& host) {
-    return reports.contains(host) ? reports.at(host).body.is_device_failed()
-                                  : std::ranges::count(directory.get_partners(), host) > 0;
+    return reports.contains(host)
+               ? reports.at(host).body.is_device_failed()
+               : is_rack_probed || std::ranges::count(directory.get_partners(), host) > 0;
   });
   const auto best = std::ranges::max_element(hosts, {}, [&](const std::string& host) {
     return std::pair(reports.contains(host),
@@ -122,12 +123,16 @@ class BackgroundProbe {
       co_await changed_.wait();
       reports.merge(answers_);
     }
+    co_await wait_for_answers();
+    reports.merge(answers_);
+  }
+
+  Future<> wait_for_answers() {
     const TimePoint deadline = start_time_ + kProbeGracePeriod;
     while (pending_count_ > 0 && client_.get_loop().get_time() < deadline) {
       co_await wait_at_most(client_.get_loop(), deadline - client_.get_loop().get_time(),
                             changed_.wait());
     }
-    reports.merge(answers_);
   }
 
   const CopyReports& get_answers() const { return answers_; }
@@ -148,6 +153,19 @@ class BackgroundProbe {
   Condition changed_;
   TaskSet probes_;
 };
+
+// Only a witness of this rack can lack a report. It is chosen again among the hosts that answer.
+Future<> verify_witness(const CopyClient& client, std::vector<proto::Copy>& copies) {
+  BackgroundProbe probe(client);
+  for (std::string& host :
+       list_witness_candidates(client.get_directory(), copies[0].host(), copies[1].host())) {
+    probe.start_probe(std::move(host));
+  }
+  co_await probe.wait_for_answers();
+  copies.back().clear_witness_host();
+  copies.back().clear_witness_device_generation();
+  choose_witness(client, copies, probe.get_answers(), /*is_rack_probed=*/true);
+}
 
 }  // namespace
 
@@ -183,7 +201,7 @@ std::vector<proto::Copy> choose_copies(const CopyClient& client, const CopySelec
   if (copies.size() != 2) {
     copies.clear();
   } else if (selection.retained_hosts.empty()) {
-    choose_witness(client, copies, reports);
+    choose_witness(client, copies, reports, /*is_rack_probed=*/false);
   }
   return copies;
 }
@@ -249,7 +267,12 @@ Future<std::vector<proto::Copy>> select_copies(const CopyClient& client, CopySel
     reports.merge(
         co_await client.probe_hosts(std::move(rack_hosts), has_working_host, kProbeGracePeriod));
   }
-  co_return choose_copies(client, selection, reports);
+  std::vector<proto::Copy> copies = choose_copies(client, selection, reports);
+  if (!copies.empty() && !copies.back().witness_host().empty() &&
+      !reports.contains(copies.back().witness_host())) {
+    co_await verify_witness(client, copies);
+  }
+  co_return std::move(copies);
 }
 
 }  // namespace twinblk

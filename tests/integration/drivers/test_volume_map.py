@@ -7,12 +7,13 @@ import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 from pathlib import Path
 
 import pytest
 
 from driver_installation import find_server_pid
+from known_bugs import expect_known_bug
 from local_cluster import MIB, LocalCluster, Volume, run_program, wait_until
 from namespaces import enter_namespace
 from nbd_client import verify_bytes
@@ -160,21 +161,35 @@ def test_stalled_mapping_answers_stat(cluster: LocalCluster, tmp_path: Path) -> 
         assert executor.submit((mapping.directory / "disk").stat).result(10).st_size == 16 * MIB
 
 
+@pytest.mark.parametrize("host_outage", ["none", "after_the_end", "during_the_end"])
 def test_ended_mapping_fails_while_no_manager_answers(
-    cluster: LocalCluster, tmp_path: Path
+    cluster: LocalCluster, tmp_path: Path, host_outage: str
 ) -> None:
     mapping = Mapping(cluster.create_volume(MIB).attach("host0"), tmp_path)
     with enter_namespace("mnt"), ExitStack() as stack:
         device = mapping.run_command("map")
         stack.callback(mapping.run_command, "unmap")
-        mapping.volume.detach()
+        if host_outage == "during_the_end":
+            cluster.kill_nodes(["host0"])
+            mapping.volume.attach("host1", "--force")
+        else:
+            mapping.volume.detach()
+        if host_outage == "after_the_end":
+            wait_until(lambda: list((cluster.directory / "host0").rglob("*.ended")),
+                       "host0 has ended the export")
+            cluster.kill_nodes(["host0"])
+        if host_outage != "none":
+            cluster.start_node("host0")
+            cluster.wait_until_healthy()
         cluster.kill_nodes(["manager0"])
         with subprocess.Popen(["dd", f"if={device}", "iflag=direct", "count=1"]) as reader:
             time.sleep(2)
             has_failed = reader.poll() is not None
             cluster.start_node("manager0")
             assert reader.wait(timeout=60) == 1
-    assert has_failed
+    with (expect_known_bug("mapping_that_ended_during_an_outage_waits_for_a_manager")
+          if host_outage == "during_the_end" else nullcontext()):
+        assert has_failed
 
 
 def test_ended_mapping_fails_during_a_later_migration_from_its_host(mapping: Mapping) -> None:

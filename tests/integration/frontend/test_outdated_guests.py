@@ -10,8 +10,16 @@ from migrating_guest import MigratingGuest, MonitoredGuest
 from test_paused_guest import read_disk_size
 
 
+def remove_export_label(cluster: LocalCluster) -> None:
+    """Gives the frontend record of host0 the format of release 4020294."""
+    [path] = (cluster.directory / "host0").rglob("*.frontend")
+    text = path.read_text()
+    path.write_text(text[:text.index("export ")])
+
+
 @pytest.mark.parametrize(
-    "event", ["none", "deletion", "later_export", "restart", "deletion_and_planned_restart"]
+    "event", ["none", "deletion", "later_export", "restart", "upgrade",
+              "deletion_and_planned_restart"]
 )
 def test_requests_of_a_fenced_guest_fail(cluster: LocalCluster, event: str) -> None:
     volume = cluster.create_volume(64 * MIB).attach("host0")
@@ -32,8 +40,10 @@ def test_requests_of_a_fenced_guest_fail(cluster: LocalCluster, event: str) -> N
         elif event == "later_export":
             volume.attach("host0", "--force")
             volume.detach()
-        elif event == "restart":
+        elif event in ("restart", "upgrade"):
             cluster.kill_nodes(["host0"])
+            if event == "upgrade":
+                remove_export_label(cluster)
             cluster.start_node("host0")
         guest.run_command("sleep 2; touch /tmp/failed; "
                           "(dd if=/dev/vda of=/dev/null count=1 iflag=direct || "

@@ -43,6 +43,24 @@ TEST_F(ThirdHostTest, DeadWitnessIsReplaced) {
   EXPECT_THAT(read_witness(), testing::Not(testing::AnyOf("", dead_host)));
 }
 
+TEST_F(ThirdHostTest, DeadHostOfTheOwnersRackIsNoWitness) {
+  options.host_count = 3;
+  options.rack_count = 2;
+  options.storage_rack_count = 3;
+  start_cluster();
+  const std::string name = read_witness();
+  SimulatedNode& witness = cluster->get_node(name);
+  ASSERT_EQ(witness.rack, owner->rack);
+  cluster->crash_node(witness, CrashMode::kPowerLoss);
+  ASSERT_OK(write_block(*owner, 0, 1));
+  simulator->run_for(40s);
+  EXPECT_EQ(read_witness(), "");
+
+  cluster->start_node(witness);
+  simulator->run_for(10s);
+  EXPECT_EQ(read_witness(), name);
+}
+
 // I9. Three hosts leave no witness for a fragment without a local copy.
 TEST_F(ThirdHostTest, OwnerWithoutACopyShowsTheRollbackOfBothCopies) {
   options.host_count = 3;

@@ -97,6 +97,10 @@ struct Connection final : ConnectionGroup::Connection {
     return {stream->get_unsent_bytes(), reader.get_received_bytes()};
   }
 
+  bool is_stalled() const {
+    return handler && get_held_bytes() > 0 && get_progress() == checked_progress;
+  }
+
   void release_volume_permits() {
     handler->release_volume_permits();
     if (incomplete_request != nullptr) {
@@ -122,6 +126,7 @@ struct Connection final : ConnectionGroup::Connection {
   Request* incomplete_request = nullptr;  // A write that is not submitted yet.
   bool has_released_payload = false;
   std::pair<std::uint64_t, std::uint64_t> checked_progress;
+  bool was_stalled = false;  // At the last check.
   Duration stall_duration{};
   Promise<void> aborted;
   Promise<void> dropped;
@@ -161,10 +166,18 @@ class Server final : public Export {
   bool try_start_request(Connection& connection, Request& request);
   Future<> drain_earlier_connections(const Connection& connection);
   Future<> finish_requests(Connection& connection);
-  Future<Semaphore::Permit> acquire_volume_permit(Connection& connection, std::uint64_t cost_bytes);
+  Future<Semaphore::Permit> acquire_volume_permit(Connection& connection, std::uint64_t cost_bytes,
+                                                  bool is_write);
   Future<Semaphore::Permit> acquire_permit_or_reserve(Connection& connection,
                                                       std::uint64_t cost_bytes,
                                                       Future<Semaphore::Permit> permit);
+  // Completes once `permit` is ready, or the client of another connection holds memory.
+  Future<> wait_for_held_memory(const Connection& connection, std::uint64_t cost_bytes,
+                                Future<Semaphore::Permit>& permit);
+  // For a read that exceeds the reserve. Returns true if it has answered the read, and false once
+  // `permit` is ready.
+  Future<Result<bool>> serve_read_from_reserve(Connection& connection, RequestHeader header,
+                                               Future<Semaphore::Permit>& permit);
   Future<> release_stalled_requests();
   void release_closed_connections();
   void log_error(std::string_view action, const Status& error);
@@ -174,6 +187,7 @@ class Server final : public Export {
   BlockVolume& volume_;
   const std::shared_ptr<ConnectionGroup> group_;
   Semaphore budget_{kVolumeBudgetBytes};
+  Semaphore write_reserve_{kMaxRequestBytes};  // For writes that exceed a connection's reserve.
   Semaphore deferred_budget_{kVolumeBudgetBytes};
   // For how long no waiting request has got its budget and no modification has finished.
   Duration budget_stall_duration_{};
@@ -263,7 +277,7 @@ Future<Status> Server::run_session(Connection& connection) {
 }
 
 Future<Semaphore::Permit> Server::acquire_volume_permit(Connection& connection,
-                                                        std::uint64_t cost_bytes) {
+                                                        std::uint64_t cost_bytes, bool is_write) {
   Future<Semaphore::Permit> permit = budget_.acquire(cost_bytes);
   connection.is_waiting_for_volume_budget = true;
   if (permit.is_ready()) [[likely]] {
@@ -272,24 +286,58 @@ Future<Semaphore::Permit> Server::acquire_volume_permit(Connection& connection,
   if (!stall_check_.is_pending()) {
     stall_check_ = release_stalled_requests();
   }
-  return cost_bytes <= kConnectionReserveBytes
+  return cost_bytes <= kConnectionReserveBytes || is_write
              ? acquire_permit_or_reserve(connection, cost_bytes, std::move(permit))
              : std::move(permit);
 }
 
-Future<Semaphore::Permit> Server::acquire_permit_or_reserve(Connection& connection,
-                                                            std::uint64_t cost_bytes,
-                                                            Future<Semaphore::Permit> permit) {
-  const auto holds_memory = [&connection](const Connection& other) {
-    return &other != &connection && other.get_held_bytes() > 0;
+// Clients that are only slow do not count for a large request, so its throughput stays the same.
+Future<> Server::wait_for_held_memory(const Connection& connection, std::uint64_t cost_bytes,
+                                      Future<Semaphore::Permit>& permit) {
+  const bool is_small = cost_bytes <= kConnectionReserveBytes;
+  const auto holds_memory = [&](const Connection& other) {
+    return &other != &connection && other.get_held_bytes() > 0 &&
+           (is_small || (other.was_stalled && other.is_stalled()));
   };
   while (!permit.is_ready() && std::ranges::none_of(connections_, holds_memory)) {
     Future<> check = stall_checked_.wait();
     co_await wait_for_any(permit, check);
   }
-  Future<Semaphore::Permit> reserve = connection.reserve.acquire(cost_bytes);
+}
+
+Future<Semaphore::Permit> Server::acquire_permit_or_reserve(Connection& connection,
+                                                            std::uint64_t cost_bytes,
+                                                            Future<Semaphore::Permit> permit) {
+  co_await wait_for_held_memory(connection, cost_bytes, permit);
+  const bool is_small = cost_bytes <= kConnectionReserveBytes;
+  Future<Semaphore::Permit> reserve =
+      (is_small ? connection.reserve : write_reserve_).acquire(cost_bytes);
   co_await wait_for_any(permit, reserve);
   co_return permit.is_ready() ? permit.take_value() : reserve.take_value();
+}
+
+Future<Result<bool>> Server::serve_read_from_reserve(Connection& connection, RequestHeader header,
+                                                     Future<Semaphore::Permit>& permit) {
+  co_await wait_for_held_memory(connection, header.length, permit);
+  // With its whole budget, the connection has no other reply to send.
+  Future<Semaphore::Permit> remaining_budget =
+      connection.budget.acquire(kConnectionBudgetBytes - header.length);
+  co_await wait_for_any(permit, remaining_budget);
+  if (permit.is_ready()) {
+    co_return false;
+  }
+  permit = {};
+  connection.is_waiting_for_volume_budget = false;
+  while (!group_->may_start_request(connection, {header.offset, header.length})) {
+    co_await group_->wait_for_progress();
+  }
+  const Status status =
+      co_await connection.handler->send_read_in_parts(header, kConnectionReserveBytes);
+  if (!status.is_ok()) {
+    log_error("closing", status);
+    co_return Status(ErrorCode::kUnavailable, "the reply to a read is incomplete");
+  }
+  co_return true;
 }
 
 Future<Status> Server::receive_requests(Connection& connection, DeferredRequests& deferred) {
@@ -319,7 +367,17 @@ Future<Status> Server::receive_requests(Connection& connection, DeferredRequests
     const bool is_valid = request.validation.is_ok();
     const std::uint64_t cost_bytes = is_valid ? get_cost_bytes(header) : kMinRequestCostBytes;
     request.connection_permit = co_await connection.budget.acquire(cost_bytes);
-    request.volume_permit = co_await acquire_volume_permit(connection, cost_bytes);
+    Future<Semaphore::Permit> permit =
+        acquire_volume_permit(connection, cost_bytes, header.type == kCommandWrite);
+    if (!permit.is_ready() && header.type == kCommandRead && cost_bytes > kConnectionReserveBytes)
+        [[unlikely]] {
+      const Result<bool> is_served = co_await serve_read_from_reserve(connection, header, permit);
+      CO_RETURN_IF_ERROR(is_served);
+      if (*is_served) {
+        continue;
+      }
+    }
+    request.volume_permit = co_await permit;
     connection.is_waiting_for_volume_budget = false;
     budget_stall_duration_ = {};
 
@@ -331,7 +389,8 @@ Future<Status> Server::receive_requests(Connection& connection, DeferredRequests
       connection.incomplete_request = &request;
       Result<Buffer> data = co_await connection.reader.read_copy(header.length);
       if (std::exchange(connection.has_released_payload, false) && data.is_ok()) [[unlikely]] {
-        request.volume_permit = co_await acquire_volume_permit(connection, cost_bytes);
+        request.volume_permit =
+            co_await acquire_volume_permit(connection, cost_bytes, /*is_write=*/true);
         connection.is_waiting_for_volume_budget = connection.has_released_payload = false;
       }
       connection.incomplete_request = nullptr;
@@ -440,8 +499,8 @@ Future<> Server::release_stalled_requests() {
     }
     for (Connection& connection : connections_) {
       const std::uint64_t held_bytes = connection.get_held_bytes();
-      const bool is_stalled = connection.handler && held_bytes > 0 &&
-                              connection.get_progress() == connection.checked_progress;
+      const bool is_stalled = connection.is_stalled();
+      connection.was_stalled = is_stalled;
       if (is_stalled && total_bytes <= kMaxHeldBytes) {
         connection.release_volume_permits();
       }

@@ -1,7 +1,6 @@
 #include <set>
 
 #include "host/frontend/nbd/test_client.h"
-#include "support/checkers/targets/target_check.h"
 
 namespace twinblk::nbd {
 namespace {
@@ -267,15 +266,19 @@ TEST_F(NbdServerTest, StoppedClientWithSeveralConnectionsDoesNotBlockOthers) {
 
 class StoppedClientsTest : public NbdServerTest {
  protected:
+  void stop_clients() {
+    for (int count = 0; count < 12; ++count) {
+      stopped_clients.push_back(connect_client());
+      stopped_clients.back()->send_message(
+          RequestHeader{.type = kCommandRead, .length = kMaxRequestBytes});
+    }
+    simulator_.run_for(100ms);
+  }
+
   // Returns the seconds for ten writes of another client.
   double measure_writes(std::size_t size_bytes) {
     const auto client = connect_client();
-    std::vector<std::unique_ptr<TestClient>> stopped_clients(12);
-    for (auto& stopped : stopped_clients) {
-      stopped = connect_client();
-      stopped->send_message(RequestHeader{.type = kCommandRead, .length = kMaxRequestBytes});
-    }
-    simulator_.run_for(100ms);
+    stop_clients();
     const Duration start_time = simulator_.get_elapsed_time();
     for (std::size_t count = 0; count < 10; ++count) {
       client->send_write(kGiB, std::string(size_bytes + count, 'a'));
@@ -285,13 +288,55 @@ class StoppedClientsTest : public NbdServerTest {
     }
     return std::chrono::duration<double>(simulator_.get_elapsed_time() - start_time).count();
   }
+
+  std::vector<std::unique_ptr<TestClient>> stopped_clients;
 };
 
 TEST_F(StoppedClientsTest, RequestsOfUsualSizeDoNotWait) { EXPECT_LT(measure_writes(kMiB), 0.2); }
 
-TEST_F(StoppedClientsTest, LargeRequestsDoNotWait) {
-  expect_at_most("duration_seconds", measure_writes(4 * kMiB), 1,
-                 ExpectedFailure{.regression_limit = 15});
+TEST_F(StoppedClientsTest, LargeRequestsDoNotWait) { EXPECT_LE(measure_writes(4 * kMiB), 1); }
+
+TEST_F(StoppedClientsTest, LargeReadsDoNotWait) {
+  std::string data(5 * kMiB + 1, 'a');
+  for (std::size_t offset = 0; offset < data.size(); offset += 1000) {
+    data[offset] = static_cast<char>(offset / 1000);
+  }
+  const auto length = static_cast<std::uint32_t>(data.size());
+  const auto client = connect_client();
+  ASSERT_EQ(client->write_data(kGiB + 1, data), 0);
+  const auto structured_client = start_handshake();
+  structured_client->select_allocation_context();
+  structured_client->start_transmission();
+  stop_clients();
+  const Duration start_time = simulator_.get_elapsed_time();
+  EXPECT_TRUE(client->read_data(kGiB + 1, length) == data);
+  const auto chunk = structured_client->exchange_structured_request(
+      {.flags = kFlagDontFragment, .type = kCommandRead, .offset = kGiB + 1, .length = length});
+  EXPECT_TRUE(chunk.payload == encode_string(Uint64(kGiB + 1), data));
+  EXPECT_LT(simulator_.get_elapsed_time() - start_time, 1500ms);
+}
+
+TEST_F(StoppedClientsTest, ReadThatIsSentInPartsPrecedesLaterReplies) {
+  stop_clients();
+  simulator_.run_for(1s);
+  TestClient& client = *stopped_clients.back();
+  client.send_message(RequestHeader{.type = kCommandFlush, .cookie = 7});
+  EXPECT_EQ(client.receive_error_number(), 0);
+  EXPECT_TRUE(client.receive_string(kMaxRequestBytes) == std::string(kMaxRequestBytes, '\0'));
+  EXPECT_EQ(client.receive_struct<SimpleReply>().cookie, 7);
+}
+
+TEST_F(StoppedClientsTest, ErrorAfterTheFirstPartOfAReadClosesTheConnection) {
+  stop_clients();
+  simulator_.run_for(1s);
+  volume_.set_error({ErrorCode::kCorruption, "injected"});
+  TestClient& client = *stopped_clients.back();
+  EXPECT_EQ(client.receive_error_number(), 0);
+  std::uint64_t received_bytes = 0;
+  while (!client.wait_for_disconnect()) {
+    received_bytes += 1 + client.receive_string(2 * kMiB - 1).size();
+    ASSERT_LT(received_bytes, kMaxRequestBytes);
+  }
 }
 
 TEST_F(NbdServerTest, ClientThatStopsInsidePayloadsDoesNotBlockOthers) {

@@ -224,7 +224,8 @@ Future<> RequestHandler::execute_query(Request request) {
     }
     status = data.get_status();
     if (data.is_ok()) {
-      send_read_reply(header, *std::move(data));
+      send_read_header(header);
+      send_read_data(range, *std::move(data));
     }
   } else {
     status = co_await report_block_status(header);
@@ -233,6 +234,27 @@ Future<> RequestHandler::execute_query(Request request) {
     send_error(header, status);
   }
   release_request(std::move(request));
+}
+
+// The parts end at block boundaries, so that no block is torn.
+Future<Status> RequestHandler::send_read_in_parts(RequestHeader header, std::uint64_t part_bytes) {
+  const std::uint64_t end = header.offset + header.length;
+  for (std::uint64_t offset = header.offset; offset < end;) {
+    const ByteRange part{offset, std::min(end, offset - offset % kBlockSize + part_bytes) - offset};
+    Result<BufferList> data = co_await volume_.read(part);
+    if (offset == header.offset) {
+      if (!data.is_ok()) {
+        send_error(header, data.get_status());
+        break;
+      }
+      send_read_header(header);
+    }
+    CO_RETURN_IF_ERROR(data);
+    send_read_data(part, *std::move(data));
+    offset += part.size_bytes;
+    co_await stream_.wait_until_sent(kMaxUnaccountedReplyBytes);
+  }
+  co_return Status();
 }
 
 void RequestHandler::release_request(Request&& request) {
@@ -322,9 +344,7 @@ Future<Status> RequestHandler::report_block_status(RequestHeader header) {
   co_return Status{};
 }
 
-void RequestHandler::send_read_reply(const RequestHeader& header, BufferList data) {
-  CHECK(get_total_size(data) == header.length, "a read of length={} returned size_bytes={}",
-        header.length.value(), get_total_size(data));
+void RequestHandler::send_read_header(const RequestHeader& header) {
   if (!options_.has_structured_replies) {
     stream_.send(encode_message(SimpleReply{.cookie = header.cookie}));
   } else if (header.length == 0) {
@@ -334,6 +354,11 @@ void RequestHandler::send_read_reply(const RequestHeader& header, BufferList dat
         make_final_chunk(header, kChunkOffsetData, sizeof(header.offset) + header.length),
         header.offset));
   }
+}
+
+void RequestHandler::send_read_data(ByteRange range, BufferList data) {
+  CHECK(get_total_size(data) == range.size_bytes, "a read of length={} returned size_bytes={}",
+        range.size_bytes, get_total_size(data));
   for (Buffer& buffer : data) {
     stream_.send(std::move(buffer));
   }

@@ -69,6 +69,10 @@ class RequestHandler {
   // Submits the request to the volume before it returns. Destroying the handler cancels the reply.
   void start_request(Request&& request);
 
+  // Answers a valid read with at most `part_bytes` of it in memory. No other request may be in
+  // progress. An error means that the reply is incomplete, so the connection must be closed.
+  Future<Status> send_read_in_parts(RequestHeader header, std::uint64_t part_bytes);
+
   // True while the volume has not completed a submitted modification.
   bool is_modifying() const { return !modifications_.empty(); }
   // Completes when is_modifying() next becomes false.
@@ -108,7 +112,8 @@ class RequestHandler {
   Future<ExtentResult> find_first_extent(MetaContext context, ByteRange range);
   Future<ExtentResult> find_extents(MetaContext context, ByteRange range);
   Future<Status> report_block_status(RequestHeader header);
-  void send_read_reply(const RequestHeader& header, BufferList data);
+  void send_read_header(const RequestHeader& header);
+  void send_read_data(ByteRange range, BufferList data);
   void send_error(const RequestHeader& header, const Status& error);
 
   Stream& stream_;

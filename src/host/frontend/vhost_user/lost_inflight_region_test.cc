@@ -4,7 +4,6 @@
 
 #include "host/frontend/vhost_user/ring/split_ring.h"
 #include "host/frontend/vhost_user/test_fixture.h"
-#include "support/checkers/targets/target_check.h"
 #include "support/simulator/random_source.h"
 
 namespace twinblk::vhost_user {
@@ -132,11 +131,13 @@ TEST_F(LostInflightRegionTest, OldFrontendDoesNotResumeASavedGuestWithoutAConfir
   client.close_connection();
   server.run_iterations();
   client.drop_inflight_region();
-  const bool has_resumed =
-      client.connect_to_server(server.get_socket_path()).is_ok() && client.start_device().is_ok();
-  const bool is_served = has_resumed && execute_request(VIRTIO_BLK_T_IN) != -1;
-  expect_at_most("unsafe_step_count", (has_resumed ? 1 : 0) + (is_served ? 1 : 0), 0,
-                 ExpectedFailure{.regression_limit = 1});
+  ASSERT_TRUE(client.connect_to_server(server.get_socket_path()).is_ok());
+  // QEMU loads a guest only if it can offer each feature that the guest has negotiated.
+  const auto features =
+      client.call_server(MessageType::kGetFeatures)->decode_payload<std::uint64_t>();
+  EXPECT_EQ(*features & make_bit(VIRTIO_BLK_F_BLK_SIZE), 0);
+  ASSERT_TRUE(client.start_device().is_ok());
+  EXPECT_EQ(execute_request(VIRTIO_BLK_T_IN), -1);
 }
 
 TEST_F(LostInflightRegionTest, OneRingWithoutAStopRefusesTheDevice) {

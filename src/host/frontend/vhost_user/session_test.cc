@@ -6,6 +6,7 @@
 #include <fstream>
 #include <set>
 
+#include "host/frontend/vhost_user/feature_offer.h"
 #include "host/frontend/vhost_user/ring/inflight_tracker.h"
 #include "host/frontend/vhost_user/test_fixture.h"
 #include "support/checkers/targets/target_check.h"
@@ -517,10 +518,32 @@ TEST(GuestMemoryTest, OnlyADaxDeviceIsAcceptedWithItsSizeAndAlignment) {
   EXPECT_EQ(size->page_bytes, 2 * kMiB);
 }
 
-// QEMU 11.1 never offers this feature, so it rejects the state of a guest that has negotiated it.
+int count_unportable_features(std::string command_line) {
+  std::ranges::replace(command_line, ' ', '\0');
+  const std::uint64_t features =
+      select_offered_features({.can_load_guest = can_command_load_guest(command_line)});
+  // QEMU 11.1 never offers this feature, so it rejects the state of a guest that has negotiated it.
+  return std::popcount(features & make_bit(VIRTIO_BLK_F_SIZE_MAX));
+}
+
 TEST(VhostUserFeaturesTest, GuestCanMigrateToEveryQemu) {
+  for (const char* command_line :
+       {"qemu-system-x86_64 -m 1G", "/usr/libexec/qemu-kvm -S", "/usr/bin/kvm"}) {
+    EXPECT_EQ(count_unportable_features(command_line), 0) << command_line;
+  }
+}
+
+TEST(VhostUserFeaturesTest, FrontendThatCanLoadAGuestGetsEveryFeature) {
+  for (const char* command_line : {"", "qemu-system-x86_64 -incoming defer", "kvm --incoming fd:3",
+                                   "qemu-kvm -loadvm name", "/opt/qemu-tools/cloud-hypervisor"}) {
+    EXPECT_EQ(count_unportable_features(command_line), 1) << command_line;
+  }
+}
+
+// That QEMU must accept the guests of earlier releases, so a guest that reboots there gets it.
+TEST(VhostUserFeaturesTest, GuestThatRebootsAfterAMigrationCanMigrateToEveryQemu) {
   expect_at_most("unportable_feature_count",
-                 std::popcount(kFeatures & make_bit(VIRTIO_BLK_F_SIZE_MAX)), 0,
+                 count_unportable_features("qemu-system-x86_64 -incoming defer"), 0,
                  ExpectedFailure{.regression_limit = 1});
 }
 

@@ -10,7 +10,9 @@ namespace {
 
 constexpr std::uint16_t kFormatVersion = 1;
 
-// In the header.
+// In the header of the first queue.
+constexpr std::size_t kNextCounterOffset = 0;
+// In each header.
 constexpr std::size_t kVersionOffset = 8;
 constexpr std::size_t kEntryCountOffset = 10;
 constexpr std::size_t kLastBatchHeadOffset = 12;
@@ -62,7 +64,7 @@ Result<std::vector<std::uint16_t>> InflightTracker::recover_heads(std::uint16_t 
   std::vector<std::pair<std::uint64_t, std::uint16_t>> entries;
   for (std::uint16_t head = 0; head < ring_size; ++head) {
     if (load_shared<std::uint8_t>(get_entry(head) + kIsInflightOffset) != 0) {
-      entries.emplace_back(load_shared<std::uint64_t>(get_entry(head) + kCounterOffset), head);
+      entries.emplace_back(get_counter(head), head);
     }
   }
   std::ranges::sort(entries);
@@ -75,9 +77,16 @@ Result<std::vector<std::uint16_t>> InflightTracker::recover_heads(std::uint16_t 
 
 void InflightTracker::record_fetch(std::uint16_t head) {
   if (data_ != nullptr) {
+    std::byte* shared_counter = region_->get_bytes().data() + kNextCounterOffset;
+    next_counter_ = std::max(next_counter_, load_shared<std::uint64_t>(shared_counter));
     store_shared(get_entry(head) + kCounterOffset, next_counter_++);
+    store_shared(shared_counter, next_counter_);
     store_shared<std::uint8_t>(get_entry(head) + kIsInflightOffset, 1);
   }
+}
+
+std::uint64_t InflightTracker::get_counter(std::uint16_t head) const {
+  return load_shared<std::uint64_t>(get_entry(head) + kCounterOffset);
 }
 
 void InflightTracker::start_batch(std::span<const std::uint16_t> heads) {

@@ -77,6 +77,8 @@ class SplitRing {
   Status read_request(const std::shared_ptr<const GuestMemory>& memory, DescriptorChain& chain);
   // Removes the request that was read last.
   void consume_request(std::uint16_t head);
+  // For an unfinished request that an earlier process has fetched.
+  std::uint64_t get_fetch_counter(std::uint16_t head) const { return tracker_.get_counter(head); }
 
   // The guest sees it after publish_completions().
   void add_completion(std::uint16_t head, std::uint32_t written_bytes);
