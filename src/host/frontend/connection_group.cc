@@ -7,12 +7,14 @@
 namespace twinblk {
 namespace {
 
-// Returns nothing for root and this process's user, who can read its memory anyway.
+// Root and this process's user can read its memory anyway.
+bool is_privileged_user(uid_t user_id) { return user_id == 0 || user_id == geteuid(); }
+
 std::optional<uid_t> find_unprivileged_peer(int socket) {
   ucred credentials{};
   socklen_t size_bytes = sizeof(credentials);
   if (getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &credentials, &size_bytes) != 0 ||
-      credentials.uid == 0 || credentials.uid == geteuid()) {
+      is_privileged_user(credentials.uid)) {
     return std::nullopt;
   }
   return credentials.uid;
@@ -25,18 +27,38 @@ Status ConnectionGroup::admit_peer(int socket) {
   const auto is_of_other_user = [&user_id](const Connection& connection) {
     return connection.unprivileged_user_id_ && connection.unprivileged_user_id_ != user_id;
   };
-  if (!user_id || std::ranges::none_of(open_connections_, is_of_other_user)) {
+  if (!user_id) {
     return {};
   }
-  detect_hangups();
-  if (std::ranges::none_of(open_connections_, is_of_other_user)) {
+  if (std::ranges::any_of(open_connections_, is_of_other_user)) {
+    detect_hangups();
+  }
+  const std::optional<uid_t> absent_id = get_absent_user_id_ ? get_absent_user_id_() : std::nullopt;
+  if ((!absent_id || absent_id == user_id || is_privileged_user(*absent_id)) &&
+      std::ranges::none_of(open_connections_, is_of_other_user)) {
     return {};
   }
   return make_error(ErrorCode::kPermissionDenied,
                     "user_id={} may not connect while another user has the volume open", *user_id);
 }
 
+void ConnectionGroup::adopt_peer(int socket) {
+  const std::optional<uid_t> user_id = find_unprivileged_peer(socket);
+  if (!user_id) {
+    return;
+  }
+  // An earlier release can have admitted several.
+  adopted_user_ids_.insert(*user_id);
+  for (const Connection& connection : open_connections_) {
+    if (connection.unprivileged_user_id_ &&
+        !adopted_user_ids_.contains(*connection.unprivileged_user_id_)) {
+      shutdown(connection.socket_, SHUT_RDWR);
+    }
+  }
+}
+
 void ConnectionGroup::add_connection(Connection& connection, int socket) {
+  connection.socket_ = socket;
   connection.unprivileged_user_id_ = find_unprivileged_peer(socket);
   if (socket >= 0 && !epoll_.is_valid()) {
     epoll_ = FileDescriptor(epoll_create1(EPOLL_CLOEXEC));

@@ -2,7 +2,9 @@
 
 #include <sys/types.h>
 
+#include <functional>
 #include <optional>
+#include <set>
 
 #include "base/future.h"
 #include "base/synchronization.h"
@@ -33,6 +35,7 @@ class ConnectionGroup {
 
    private:
     friend class ConnectionGroup;
+    int socket_ = -1;
     std::optional<uid_t> unprivileged_user_id_;
   };
 
@@ -40,6 +43,14 @@ class ConnectionGroup {
   // connected. A connection of root or of this process's user excludes nobody, because after a
   // restart it can precede that of the volume's VM.
   Status admit_peer(int socket);
+  // `get_user_id` returns the user of a VM that has not returned since the host restarted. That VM
+  // counts as connected.
+  void set_absent_user_source(std::function<std::optional<uid_t>()> get_user_id) {
+    get_absent_user_id_ = std::move(get_user_id);
+  }
+  // For a connection that an earlier process has admitted. It shuts down those of the other
+  // unprivileged users, whom this process has admitted without knowing of it.
+  void adopt_peer(int socket);
   // `socket` is the connection's descriptor, or -1.
   void add_connection(Connection& connection, int socket);
   void add_closed_connection(Connection& connection);
@@ -63,6 +74,8 @@ class ConnectionGroup {
 
   internal::IntrusiveList<Connection> open_connections_;
   internal::IntrusiveList<Connection> closed_connections_;
+  std::function<std::optional<uid_t>()> get_absent_user_id_;
+  std::set<uid_t> adopted_user_ids_;
   // Reports only hangups, so that a request need not poll each connection.
   FileDescriptor epoll_;
   bool has_unwatched_connection_ = false;

@@ -59,6 +59,9 @@ class FrontendArbiter {
   // True if a new connection may be that frontend's, after a restart of the host.
   bool has_absent_owner() const { return absent_.has_value(); }
 
+  std::optional<uid_t> get_absent_user_id() const {
+    return absent_ ? absent_->user_id : std::nullopt;
+  }
   std::uint64_t get_earlier_guest_size_bytes() const {
     return absent_ ? absent_->guest_size_bytes : 0;
   }

@@ -523,6 +523,7 @@ Future<Status> serve_session(ExportState& shared, std::unique_ptr<Socket> socket
     Result<std::unique_ptr<Socket>> adopted_socket = open_frontend_socket(shared, *held);
     CO_RETURN_IF_ERROR(adopted_socket);
     socket = *std::move(adopted_socket);
+    shared.group->adopt_peer(socket->get_descriptor());
   }
 }
 

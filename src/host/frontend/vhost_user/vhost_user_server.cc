@@ -21,11 +21,13 @@ class Server final : public Export {
                 .group = std::move(group),
                 .arbiter{loop, socket_path, std::move(export_label)}} {
     volume.set_guest_size_bytes(shared_.arbiter.get_earlier_guest_size_bytes());
+    shared_.group->set_absent_user_source([this] { return shared_.arbiter.get_absent_user_id(); });
     if (shared_.arbiter.has_absent_owner()) {
       connections_.add_task(track_overwrites());
     }
   }
   ~Server() override {
+    shared_.group->set_absent_user_source(nullptr);
     // The host's next process needs the record to fail a remaining guest's requests.
     if (shared_.has_ended && connection_count_ == 0) {
       shared_.arbiter.remove_record();

@@ -73,7 +73,9 @@ FrontendRecord identify_frontend(int socket) {
   socklen_t size_bytes = sizeof(credentials);
   getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &credentials, &size_bytes);
   const std::optional<std::uint64_t> ticks = read_start_ticks(credentials.pid);
-  return ticks ? FrontendRecord{.pid = credentials.pid, .start_ticks = *ticks} : FrontendRecord();
+  return {.pid = ticks ? credentials.pid : 0,
+          .start_ticks = ticks.value_or(0),
+          .user_id = credentials.uid};
 }
 
 std::optional<FrontendRecord> load_frontend_record(const std::filesystem::path& path) {
@@ -90,8 +92,12 @@ std::optional<FrontendRecord> load_frontend_record(const std::filesystem::path& 
   if (!file || (record.pid != 0 && !record.is_process_running())) {
     return std::nullopt;
   }
-  if (std::string keyword; file >> keyword && keyword == "export") {
-    file >> record.export_label;
+  std::string keyword;
+  if (file >> keyword && keyword == "export") {
+    file >> record.export_label >> keyword;
+  }
+  if (uid_t user_id = 0; keyword == "user" && file >> user_id) {
+    record.user_id = user_id;
   }
   return record;
 }
@@ -111,6 +117,9 @@ Status store_frontend_record(const std::filesystem::path& path, const FrontendRe
   }
   if (!record.export_label.empty()) {
     text += fmt::format("export {}\n", record.export_label);
+  }
+  if (record.user_id) {
+    text += fmt::format("user {}\n", *record.user_id);
   }
   return write_contents(file.get(), path, text);
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <cstdint>
 #include <filesystem>
 #include <optional>
@@ -36,10 +38,11 @@ struct FrontendRecord {
   bool has_started_rings = false;
   std::uint64_t guest_size_bytes = 0;  // What the guest was told; zero if that is unknown.
   std::vector<FileRegion> regions;
+  std::optional<uid_t> user_id;
   std::string export_label;  // Identifies the export, without white space. It may be empty.
 };
 
-// Sets only the process.
+// Sets only the process and its user.
 FrontendRecord identify_frontend(int socket);
 
 // Returns nothing if the file is missing or invalid, or its process is known to have exited.
