@@ -35,4 +35,5 @@ A renamed or deleted volume looked like an end, and another host's export like n
 with a name, from which the server computes their sockets' names. The same test covers the deletion and the other host, and failed before.
 
 The wait for a manager is gone too, if the host has learned of the end. An export that ends with an NBD client leaves an empty file `SOCKET.ended`, which the mapping
-checks first, and a mapping now always keeps one connection. A shard keeps its last 256 such files, and a start of the host removes them. Without one, only a manager knows.
+checks first, and a mapping now always keeps one connection. A shard keeps its last 256 such files, and a start of the host keeps the latest 256; at first it removed all (the case `after_the_end`, which failed before).
+An export that ends while its host is down has no such file, so only a manager knows (`during_the_end`, an expected failure).

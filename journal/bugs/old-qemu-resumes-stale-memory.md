@@ -21,5 +21,11 @@ and then installs a migration blocker. `FrontendWithoutStatusCannotSaveItsGuest`
 That was rejected at first for its cost, which remains: a VM on QEMU before 7.2 with a vhost-user disk can be neither saved nor migrated, even to a
 newer QEMU. One that connected before the upgrade keeps its dirty log, and the old risk, until it reconnects. NBD disks are not affected.
 
-**Limit.** Such a QEMU still resumes a guest that was saved before the upgrade, or by a later QEMU, as a second reader (a model) noted.
-`OldFrontendDoesNotResumeASavedGuestWithoutAConfirmedStop` stays an expected failure.
+**A guest that a later QEMU or an earlier release has saved** could still be resumed, as a second reader (a model) noted. The wrong guess was that only the device's start can stop it.
+In QEMU 7.1's `virtio_load`, the load itself fails if the guest has negotiated a feature that the device lacks. So such a frontend does not get `BLK_SIZE` either. Its value is
+the default of 512 bytes, so a guest that boots there sees the same disk. A running guest that reconnects may still set the feature.
+
+`OldFrontendDoesNotResumeASavedGuestWithoutAConfirmedStop` checks the reply. `test_offered_features.py` hides `STATUS` from QEMU 7.2 with a relay: it loaded the Linux guest before, and now exits.
+No older QEMU was run. A guest whose driver ignores `BLK_SIZE` would still be loaded.
+
+**Cost.** QEMU before 7.2 also refuses a guest that was saved correctly. QEMU 7.2 or later restores it.

@@ -8,9 +8,9 @@
 
 **Fix.** Each connection has a reserve of 2 MiB outside that budget. It uses it while the budget is exhausted and another connection has unread replies or an incomplete payload.
 
-**Open.** A request above 2 MiB still waits in the queue. Before its reply is sent, it looks like those of the stopped clients, so admitting it would admit 32 MiB for each of
-256 connections. Reading and sending large replies in parts would remove the wait.
+**Larger requests** still waited, 13 s behind twelve clients. Before its reply is sent, a large read looks like those of the stopped clients, so admitting it would admit 32 MiB for each of
+256 connections. Once another connection has made no progress for 0.5 s, a waiting read is now read and sent in parts of 2 MiB, after its connection's earlier requests. Waiting writes share a reserve of 32 MiB.
 
-**Cost.** Up to 2 MiB more for each connection.
+**Cost.** Up to 2 MiB more for each connection, and 32 MiB for a volume. A connection reads no request while it sends such a reply, and is closed if a later part fails, because the reply's header has reported success.
 
-**Tests.** `StoppedClientsTest.RequestsOfUsualSizeDoNotWait`, and the expected failure `LargeRequestsDoNotWait`.
+**Tests.** `StoppedClientsTest`. `LargeRequestsDoNotWait` was an expected failure.
