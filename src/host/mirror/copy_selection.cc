@@ -80,28 +80,23 @@ std::vector<std::string> choose_hosts(const CopyClient& client, const CopySelect
   return chosen;
 }
 
-// Prefers a third rack. A partner must have answered with a working device, since the registered
-// one of a silent host may never return. So must the hosts of this rack if `is_rack_probed`.
+// Prefers a third rack. The host must have answered with a working device, since the registered
+// one of a silent host may never return.
 void choose_witness(const CopyClient& client, std::vector<proto::Copy>& copies,
-                    const CopyReports& reports, bool is_rack_probed) {
+                    const CopyReports& reports) {
   const HostDirectory& directory = client.get_directory();
   std::vector<std::string> hosts =
       list_witness_candidates(directory, copies[0].host(), copies[1].host());
   std::erase_if(hosts, [&](const std::string& host) {
-    return reports.contains(host)
-               ? reports.at(host).body.is_device_failed()
-               : is_rack_probed || std::ranges::count(directory.get_partners(), host) > 0;
+    return !reports.contains(host) || reports.at(host).body.is_device_failed();
   });
   const auto best = std::ranges::max_element(hosts, {}, [&](const std::string& host) {
-    return std::pair(reports.contains(host),
-                     directory.are_in_different_racks(host, copies[0].host()) &&
-                         directory.are_in_different_racks(host, copies[1].host()));
+    return directory.are_in_different_racks(host, copies[0].host()) &&
+           directory.are_in_different_racks(host, copies[1].host());
   });
   if (best != hosts.end()) {
     copies.back().set_witness_host(*best);
-    copies.back().set_witness_device_generation(reports.contains(*best)
-                                                    ? reports.at(*best).body.device_generation()
-                                                    : client.get_registered_generation(*best));
+    copies.back().set_witness_device_generation(reports.at(*best).body.device_generation());
   }
 }
 
@@ -154,17 +149,17 @@ class BackgroundProbe {
   TaskSet probes_;
 };
 
-// Only a witness of this rack can lack a report. It is chosen again among the hosts that answer.
-Future<> verify_witness(const CopyClient& client, std::vector<proto::Copy>& copies) {
+// The hosts of this rack are normally not probed.
+Future<> choose_rack_witness(const CopyClient& client, std::vector<proto::Copy>& copies) {
   BackgroundProbe probe(client);
   for (std::string& host :
        list_witness_candidates(client.get_directory(), copies[0].host(), copies[1].host())) {
-    probe.start_probe(std::move(host));
+    if (std::ranges::count(client.get_directory().get_rack_partners(), host) > 0) {
+      probe.start_probe(std::move(host));
+    }
   }
   co_await probe.wait_for_answers();
-  copies.back().clear_witness_host();
-  copies.back().clear_witness_device_generation();
-  choose_witness(client, copies, probe.get_answers(), /*is_rack_probed=*/true);
+  choose_witness(client, copies, probe.get_answers());
 }
 
 }  // namespace
@@ -201,7 +196,7 @@ std::vector<proto::Copy> choose_copies(const CopyClient& client, const CopySelec
   if (copies.size() != 2) {
     copies.clear();
   } else if (selection.retained_hosts.empty()) {
-    choose_witness(client, copies, reports, /*is_rack_probed=*/false);
+    choose_witness(client, copies, reports);
   }
   return copies;
 }
@@ -268,9 +263,8 @@ Future<std::vector<proto::Copy>> select_copies(const CopyClient& client, CopySel
         co_await client.probe_hosts(std::move(rack_hosts), has_working_host, kProbeGracePeriod));
   }
   std::vector<proto::Copy> copies = choose_copies(client, selection, reports);
-  if (!copies.empty() && !copies.back().witness_host().empty() &&
-      !reports.contains(copies.back().witness_host())) {
-    co_await verify_witness(client, copies);
+  if (!copies.empty() && selection.retained_hosts.empty() && copies.back().witness_host().empty()) {
+    co_await choose_rack_witness(client, copies);
   }
   co_return std::move(copies);
 }
