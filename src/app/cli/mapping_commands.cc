@@ -134,6 +134,29 @@ bool query_export_end(AdminClient& client, const MappingOptions& options) {
                         : volume.get_status().get_code() == ErrorCode::kNotFound;
 }
 
+// The generation and the revision. Only a rollback of etcd lowers it.
+using MetadataVersion = std::pair<std::uint64_t, std::int64_t>;
+
+// Returns nothing for a manager of an earlier release.
+Result<std::optional<MetadataVersion>> fetch_metadata_version(const Invocation& invocation,
+                                                              Duration timeout) {
+  Result<AdminClient> client = connect_to_cluster(invocation);
+  RETURN_IF_ERROR(client);
+  const auto binding = client->call<CommandBinding>(BindCommandRequest(), timeout);
+  if (binding.is_ok() ? binding->revision() == 0
+                      : binding.get_status().get_code() == ErrorCode::kUnsupported) {
+    return std::optional<MetadataVersion>();
+  }
+  RETURN_IF_ERROR(binding);
+  return std::optional(MetadataVersion(binding->metadata_generation(), binding->revision()));
+}
+
+// A manager answers from an etcd that has lost the export until it detects the rollback.
+bool may_be_rolled_back(const Invocation& invocation, MetadataVersion initial_version) {
+  const auto version = fetch_metadata_version(invocation, kQueryTimeout);
+  return !version.is_ok() || version->value_or(initial_version) < initial_version;
+}
+
 Result<VolumeMapping> lock_mapping(const Invocation& invocation, const MappingOptions& options) {
   if (::geteuid() != 0) {
     return make_error(ErrorCode::kPermissionDenied, "only root can map and unmap volumes");
@@ -193,13 +216,18 @@ Status unmap_volume(const Invocation& invocation, const MappingOptions& options)
 }
 
 Status serve_file(const Invocation& invocation, const MappingOptions& options) {
+  // `host` is known only if a manager has just answered.
+  const auto initial_version =
+      fetch_metadata_version(invocation, options.host.empty() ? kHostQueryTimeout : kQueryTimeout);
   ExportClient export_client(options.nbd_uri, [&] {
     if (has_end_marker(options.nbd_uri)) {
       return true;
     }
     // A mapping outlives certificates, so each query loads them again.
     Result<AdminClient> client = connect_to_cluster(invocation);
-    return client.is_ok() && query_export_end(*client, options);
+    return client.is_ok() && query_export_end(*client, options) &&
+           !(initial_version.is_ok() && *initial_version &&
+             may_be_rolled_back(invocation, **initial_version));
   });
   return serve_export_file(export_client, options.file_path);
 }

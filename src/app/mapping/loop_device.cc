@@ -44,6 +44,21 @@ bool has_bind_mount(const std::filesystem::path& device_path) {
   return false;
 }
 
+// Returns false if the device has had a request in flight at every check for kCloseTimeout.
+bool wait_for_requests(const std::filesystem::path& device_path) {
+  const TimePoint deadline = get_current_time() + kCloseTimeout;
+  while (get_current_time() < deadline) {
+    std::uint64_t read_count = 0;
+    std::uint64_t write_count = 0;
+    std::ifstream("/sys/block" / device_path.filename() / "inflight") >> read_count >> write_count;
+    if (read_count + write_count == 0) {
+      return true;
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return false;
+}
+
 }  // namespace
 
 std::optional<std::string> find_loop_device(const std::filesystem::path& backing_path) {
@@ -104,7 +119,8 @@ Status remove_loop_device(const std::filesystem::path& backing_path) {
   if (!device_path) {
     return {};
   }
-  if (has_bind_mount(*device_path)) {
+  // LOOP_SET_STATUS64 waits for every request, and no signal interrupts it.
+  if (has_bind_mount(*device_path) || !wait_for_requests(*device_path)) {
     return make_busy_error(*device_path);
   }
   if (const FileDescriptor device(::open(device_path->c_str(), O_RDONLY | O_EXCL | O_CLOEXEC));
@@ -121,6 +137,11 @@ Status remove_loop_device(const std::filesystem::path& backing_path) {
     return {};
   }
   RETURN_IF_ERROR(device);
+  if (!wait_for_requests(*device_path)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} is in use, and is removed at its last close; then repeat the command",
+                      *device_path);
+  }
   const loop_info64 without_autoclear{};
   ::ioctl(device->get(), LOOP_SET_STATUS64, &without_autoclear);
   return make_busy_error(*device_path);

@@ -151,7 +151,7 @@ def test_stalled_mapping_answers_stat(cluster: LocalCluster, tmp_path: Path) -> 
         threads = Path(f"/proc/{find_server_pid(mapping.directory)}/task")
         descriptor = os.open(device, os.O_RDONLY | os.O_DIRECT)
         stack.callback(os.close, descriptor)
-        executor = stack.enter_context(ThreadPoolExecutor(33))
+        executor = stack.enter_context(ThreadPoolExecutor(34))
         pause_and_wait(cluster, ["host0"])
         stack.callback(cluster.signal_nodes, ["host0"], signal.SIGCONT)
         for index in range(32):
@@ -159,6 +159,27 @@ def test_stalled_mapping_answers_stat(cluster: LocalCluster, tmp_path: Path) -> 
         wait_until(lambda: len(list(threads.iterdir())) > 10, "ten requests wait")
         time.sleep(0.5)  # The last thread takes its request.
         assert executor.submit((mapping.directory / "disk").stat).result(10).st_size == 16 * MIB
+        unmap = executor.submit(mapping.run_command, "unmap", expected_exit_code=1)
+        assert "is in use; unmount or close it" in unmap.result(20)
+
+
+def test_mapping_waits_while_a_manager_answers_from_an_emptied_etcd(
+    cluster: LocalCluster, tmp_path: Path
+) -> None:
+    mapping = Mapping(cluster.create_volume(MIB).attach("host0"), tmp_path)
+    with enter_namespace("mnt"), ExitStack() as stack:
+        device = mapping.run_command("map")
+        stack.callback(mapping.run_command, "unmap")
+        cluster.kill_nodes(cluster.get_nodes())
+        cluster.erase_data_directory("etcd0")
+        cluster.start_node("etcd0")
+        cluster.start_node("manager0")
+        assert mapping.volume.name not in cluster.run("volume", "list").stdout
+        with subprocess.Popen(["dd", f"if={device}", "iflag=direct", "count=1"]) as reader:
+            time.sleep(2)
+            has_failed = reader.poll() is not None
+            os.kill(find_server_pid(mapping.directory), signal.SIGKILL)
+    assert not has_failed
 
 
 @pytest.mark.parametrize("host_outage", ["none", "after_the_end", "during_the_end"])
