@@ -16,6 +16,10 @@ is silent or of an earlier release prevents nothing.
 An abort also proceeds while the source's host is switched off, as an independent tester (a model) showed with `abort_with_stopped_source_takes_volume.py`.
 A manager cannot tell that from a crashed host process whose VM waits, for which the abort is the remedy. The guide says so.
 
+**A destination that restarts** gave no report, so the abort proceeded, as an independent tester (a model) showed with `abort_during_destination_restart_takes_volume.py`.
+If its latest process began a planned stop, the abort is now refused. After a crash, and until a started host has its guest again, it still proceeds
+(`test_abort_does_not_take_the_volume_from_the_only_guest_of_a_crashed_host`, an expected failure): it is the remedy for a dead destination, and Cinder needs it to delete that host's attachment.
+
 **Test.** `test_abort_does_not_take_the_volume_from_the_only_guest`.
 
-**Cost.** Such an abort waits for a survey of both hosts.
+**Cost.** Such an abort waits for a survey of both hosts. If the source has no client, Cinder cannot delete the attachment of a stopped destination until that host runs.

@@ -112,6 +112,17 @@ Future<Status> check_return_has_guest(ManagerContext& context, proto::VolumeReco
   }
   const Migration& migration = record.migration();
   const proto::VolumeReport& source = reports[migration.source()];
+  const proto::NodeRecord* destination = context.cache.find_node(migration.destination());
+  // A vhost-user guest outlasts the planned restart of its host.
+  if (source.is_unused() && !source.vhost_user_socket_path().empty() &&
+      !reports.contains(migration.destination()) && destination != nullptr &&
+      destination->stopping_incarnation() == destination->incarnation()) {
+    co_return make_error(
+        ErrorCode::kFailedPrecondition,
+        "volume {0} has moved to {1}, which was stopped and may have a VM that uses it, and no "
+        "guest is connected on {2}; start {1}, or run `volume attach {0} --host {2} --force`",
+        record.name(), migration.destination(), migration.source());
+  }
   if (source.is_unused() && reports[migration.destination()].has_vhost_user_guest()) {
     co_return make_error(
         ErrorCode::kFailedPrecondition,
