@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import contextvars
 import dataclasses
+import re
 import time
 import tomllib
 from collections.abc import Callable, Iterator
@@ -22,6 +23,9 @@ ERROR_DETAILS = get_message_class("twinblk.admin.v1.ErrorDetails")
 FIRST_ATTEMPT_TIMEOUT_SECONDS = 5.0
 RETRY_DELAY_SECONDS = 0.05
 QUERY_TIMEOUT_SECONDS = 15.0
+# How long an attach or a migration waits for its host, which may be restarting.
+HOST_RESTART_TIMEOUT_SECONDS = 15.0
+HOST_POLL_INTERVAL_SECONDS = 0.5
 CHANNEL_OPTIONS = [
     ("grpc.enable_http_proxy", 0),
     ("grpc.enable_retries", 0),  # The retry filter of gRPC 1.51 can abort the process.
@@ -48,6 +52,11 @@ class ApiError(Exception):
         """If true, the call may have taken effect."""
         return self.code in (
             StatusCode.UNAVAILABLE, StatusCode.DEADLINE_EXCEEDED, StatusCode.CANCELLED)
+
+    def is_host_unreachable(self) -> bool:
+        """If true, a manager has refused to export a volume on a host that did not answer it."""
+        return (self.code == StatusCode.FAILED_PRECONDITION
+                and re.search(r"\bhost \S+ is unreachable \(", str(self)) is not None)
 
 
 @dataclasses.dataclass
@@ -159,6 +168,10 @@ class Client:
                 self._manager_index = (index + 1) % len(self._managers)
             # A last short attempt would replace the manager's explanation by a transport error.
             reserve_seconds = 1 if result.is_from_manager else 2 * RETRY_DELAY_SECONDS
+            if result.is_host_unreachable() and time.monotonic() + reserve_seconds < min(
+                    state.deadline, start_time + HOST_RESTART_TIMEOUT_SECONDS):
+                time.sleep(HOST_POLL_INTERVAL_SECONDS)
+                continue
             if not result.is_transient() or time.monotonic() + reserve_seconds > state.deadline:
                 raise result
             time.sleep(RETRY_DELAY_SECONDS)
