@@ -10,9 +10,10 @@ Of the other five, two concern devices ([trims](device-without-write-zeroes-is-n
 |---|---|---|
 | Some versions of Cloud Hypervisor reset a device with `SET_VRING_ENABLE` and `RESET_OWNER` alone, as their source shows | `SET_VRING_NUM` for a started ring, while all are disabled, removes the rings. It does not stop them, which would write to memory that the guest has reused | `DeviceThatIsResetWithoutARingStopStartsAgain`, which failed before |
 | `/dev/dax` is no regular file | Its size and alignment come from sysfs | `OnlyADaxDeviceIsAcceptedWithItsSizeAndAlignment`, with a mock of sysfs. No DAX device was mapped |
-| QEMU's commit 639dcd5870 no longer offers `SIZE_MAX`, whatever the server does, and has no compatibility property | If the server dropped the feature, every guest that has negotiated it could be neither migrated nor restored, on any QEMU. But a QEMU that loads a guest has `-incoming` or `-loadvm` on its command line. So the feature is omitted only for a QEMU that visibly has neither, and is no possible destination. A running guest that reconnects may still set it | `GuestCanMigrateToEveryQemu`, `test_offered_features.py`, which failed before |
+| QEMU's commit 639dcd5870 no longer offers `SIZE_MAX`, whatever the server does, and has no compatibility property | Open. If the server dropped the feature, every guest that has negotiated it could be neither migrated nor restored, on any QEMU. A new QEMU asks for the features before it knows which guest it gets. Omitting it for new attachments was rejected on paper: a guest that starts on an old host during a rolling upgrade could not migrate to a new one | `GuestCanMigrateToEveryQemu`, an expected failure |
 
-**Open.** A guest that has negotiated `SIZE_MAX` cannot migrate to QEMU 11.1: in its source, `vhost_get_features` only clears bits, so no reply of a server adds one. That is a guest of an earlier release or of a hidden
-QEMU process, and one that reboots in a QEMU with `-incoming` (`GuestThatRebootsAfterAMigrationCanMigrateToEveryQemu`, an expected failure). QEMU 11.1 was not run.
+## An attempt at `SIZE_MAX`
 
-**Cost.** The monitor's `loadvm`, in a QEMU that has booted its guest, refuses a state with the feature. A guest without it may send longer segments, as with QEMU 11.1; a request still has at most 1 GiB.
+Commit 07eba45d omitted the feature for a QEMU whose `/proc/PID/cmdline` had neither `-incoming` nor `-loadvm`. With QEMU 7.2, a booted guest then lacked it, and guests of release 4020294 still
+reconnected, migrated and were restored. It was reverted: it inspects another program's command line for the sake of a version that could not be run, and the monitor's `loadvm` would refuse an earlier state.
+It also did not help a guest that has the feature already, or reboots after a migration. For those no fix is possible: in QEMU's source, `vhost_get_features` only clears bits, so no reply of a server adds one.

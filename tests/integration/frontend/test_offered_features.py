@@ -13,7 +13,6 @@ import pytest
 from local_cluster import MIB, LocalCluster
 from migrating_guest import MonitoredGuest
 
-SIZE_MAX_INDEX = 1
 GET_PROTOCOL_FEATURES = 15
 PROTOCOL_FEATURE_STATUS = 1 << 16
 
@@ -47,7 +46,7 @@ def hide_status_feature(arguments: list[str], server_path: str, path: Path) -> I
         yield [argument.replace(server_path, str(path)) for argument in arguments]
 
 
-def test_booted_guest_lacks_size_max_and_is_not_loaded_without_status(
+def test_saved_guest_is_not_loaded_without_status(
     shared_cluster: LocalCluster, tmp_path_factory: pytest.TempPathFactory
 ) -> None:
     volume = shared_cluster.create_volume(64 * MIB).attach("host0")
@@ -55,7 +54,6 @@ def test_booted_guest_lacks_size_max_and_is_not_loaded_without_status(
     arguments, state_path = volume.qemu_vhost_user_arguments, directory / "state"
     guest = MonitoredGuest(arguments, directory / "first", is_incoming=False)
     with guest:
-        features = guest.run_command("cat /sys/block/vda/device/features").split()[-1]
         guest.execute_qmp("stop")
         guest.execute_qmp("migrate", {"uri": f"exec:cat >{state_path}"})
         guest.wait_for_migration_status("completed")
@@ -67,4 +65,3 @@ def test_booted_guest_lacks_size_max_and_is_not_loaded_without_status(
             guest.send_qmp("migrate-incoming", {"uri": f"exec:cat {state_path}"})
             with pytest.raises(AssertionError, match="(?s)exited.*Features 0x.* unsupported"):
                 guest.wait_for_command()
-    assert features[SIZE_MAX_INDEX] == "0"

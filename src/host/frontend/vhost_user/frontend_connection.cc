@@ -4,7 +4,6 @@
 #include <sys/eventfd.h>
 #include <sys/stat.h>
 
-#include "host/frontend/vhost_user/feature_offer.h"
 #include "host/frontend/vhost_user/ring/block_request.h"
 #include "host/frontend/vhost_user/ring/inflight_tracker.h"
 #include "io/device/mapped_copy.h"
@@ -200,12 +199,13 @@ void FrontendConnection::change_setting(SettingSlot slot, Setting setting) {
 ReplyResult FrontendConnection::apply_message(const Message& message) {
   switch (message.header.type) {
     case kGetFeatures: {
-      // QEMU asks again after it has negotiated the protocol features.
-      const FrontendTraits traits{
-          .is_restore_unsafe =
-              has_protocol_feature(kProtocolSharedLog) && !has_protocol_feature(kProtocolStatus),
-          .can_load_guest = get_state().may_have_stale_memory || can_peer_load_guest(get_socket())};
-      return answer_query(message, select_offered_features(traits));
+      // Without kProtocolStatus, nothing could block the restore of a guest whose dirty log was
+      // lost. QEMU asks again after the negotiation, and then refuses to save or migrate the VM.
+      // It also loads no guest that has negotiated the block size, which is the default anyway.
+      constexpr std::uint64_t kWithheldFeatures = kFeatureLogAll | make_bit(VIRTIO_BLK_F_BLK_SIZE);
+      const bool is_restore_unsafe =
+          has_protocol_feature(kProtocolSharedLog) && !has_protocol_feature(kProtocolStatus);
+      return answer_query(message, is_restore_unsafe ? kFeatures & ~kWithheldFeatures : kFeatures);
     }
     case kGetProtocolFeatures:
       return answer_query(message, kProtocolFeatures);

@@ -6,7 +6,6 @@
 #include <fstream>
 #include <set>
 
-#include "host/frontend/vhost_user/feature_offer.h"
 #include "host/frontend/vhost_user/ring/inflight_tracker.h"
 #include "host/frontend/vhost_user/test_fixture.h"
 #include "support/checkers/targets/target_check.h"
@@ -518,32 +517,10 @@ TEST(GuestMemoryTest, OnlyADaxDeviceIsAcceptedWithItsSizeAndAlignment) {
   EXPECT_EQ(size->page_bytes, 2 * kMiB);
 }
 
-int count_unportable_features(std::string command_line) {
-  std::ranges::replace(command_line, ' ', '\0');
-  const std::uint64_t features =
-      select_offered_features({.can_load_guest = can_command_load_guest(command_line)});
-  // QEMU 11.1 never offers this feature, so it rejects the state of a guest that has negotiated it.
-  return std::popcount(features & make_bit(VIRTIO_BLK_F_SIZE_MAX));
-}
-
+// QEMU 11.1 never offers this feature, so it rejects the state of a guest that has negotiated it.
 TEST(VhostUserFeaturesTest, GuestCanMigrateToEveryQemu) {
-  for (const char* command_line :
-       {"qemu-system-x86_64 -m 1G", "/usr/libexec/qemu-kvm -S", "/usr/bin/kvm"}) {
-    EXPECT_EQ(count_unportable_features(command_line), 0) << command_line;
-  }
-}
-
-TEST(VhostUserFeaturesTest, FrontendThatCanLoadAGuestGetsEveryFeature) {
-  for (const char* command_line : {"", "qemu-system-x86_64 -incoming defer", "kvm --incoming fd:3",
-                                   "qemu-kvm -loadvm name", "/opt/qemu-tools/cloud-hypervisor"}) {
-    EXPECT_EQ(count_unportable_features(command_line), 1) << command_line;
-  }
-}
-
-// That QEMU must accept the guests of earlier releases, so a guest that reboots there gets it.
-TEST(VhostUserFeaturesTest, GuestThatRebootsAfterAMigrationCanMigrateToEveryQemu) {
   expect_at_most("unportable_feature_count",
-                 count_unportable_features("qemu-system-x86_64 -incoming defer"), 0,
+                 std::popcount(kFeatures & make_bit(VIRTIO_BLK_F_SIZE_MAX)), 0,
                  ExpectedFailure{.regression_limit = 1});
 }
 
