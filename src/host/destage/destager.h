@@ -93,7 +93,7 @@ class Destager {
   LogDamageTracker damage_{scope_, index_, callbacks_.is_log_available};
   DestagePacer pacer_;
   Future<> root_updates_;
-  Future<> witness_commits_ = scope_.root_witness.store_commits(loop_, volume_);
+  Future<> witness_commits_ = scope_.root_witness.store_commits(loop_, volume_, root_);
   Future<> task_;
 };
 

@@ -25,6 +25,9 @@ constexpr Duration kPeakAllowanceMemory = 10s;
 constexpr Duration kMinSlowDuration = 400ms;
 constexpr Duration kOvertakeMemory = 2s;
 constexpr int kMinOvertakeCount = 3;
+constexpr int kObservedLatencyFactor = 4;
+// While the samples are low, an ObservedTimeout falls by this many seconds in each second.
+constexpr int kTimeoutDecayRate = 2;
 
 std::uint32_t encode_duration(Duration duration) {
   return static_cast<std::uint32_t>(
@@ -59,6 +62,13 @@ Duration SchedulingDelayMeter::get_peak_delay() const {
   return std::max({now - std::min(now, sample_deadline_),
                    now < window_end_time_ ? previous_peak_ : Duration(),
                    now < window_end_time_ + kPeakWindow ? window_peak_ : Duration()});
+}
+
+void ObservedTimeout::record_latency(Duration latency, TimePoint now) {
+  const Duration decayed =
+      timeout_ ? *timeout_ - kTimeoutDecayRate * (now - sample_time_) : Duration();
+  timeout_ = std::min(std::max(kObservedLatencyFactor * latency, decayed), max_timeout_);
+  sample_time_ = now;
 }
 
 void encode_copy_load(const WriteLoad& load, Duration scheduling_delay, TimePoint now,

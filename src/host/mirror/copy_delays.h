@@ -40,6 +40,21 @@ class SchedulingDelayMeter {
   Future<> sampler_;
 };
 
+// A timeout of a few times the recent peak of a latency, up to `max_timeout`.
+class ObservedTimeout {
+ public:
+  explicit ObservedTimeout(Duration max_timeout) : max_timeout_(max_timeout) {}
+
+  void record_latency(Duration latency, TimePoint now);
+  // Nothing before the first sample.
+  std::optional<Duration> find_timeout() const { return timeout_; }
+
+ private:
+  Duration max_timeout_;
+  std::optional<Duration> timeout_;
+  TimePoint sample_time_;
+};
+
 void encode_copy_load(const WriteLoad& load, Duration scheduling_delay, TimePoint now,
                       proto::CopyLoad& message);
 
@@ -55,6 +70,7 @@ class CopyDelays {
   Duration get_backlog_allowance() const;
   // Its maximum, until it has been below half of that for 10 s. It outlasts a gap in the backlog.
   Duration get_peak_backlog_allowance() const { return peak_allowance_; }
+  TimePoint get_response_time() const { return response_time_; }
   // When the copy's device was last seen to work on a queue, which may be of other hosts' records.
   TimePoint get_backlog_time() const { return backlog_time_; }
   // True if several consecutive renewals found the device or the round trip slow. A queue affects

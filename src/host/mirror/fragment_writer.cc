@@ -20,6 +20,8 @@ constexpr Duration kMaxStageWait = milliseconds(20);
 constexpr Duration kMaxQueueDuration = std::chrono::seconds(10);
 // If neither copy makes progress, the cause is probably shared, and a new fragment would stall too.
 constexpr Duration kSharedStallTimeout = std::chrono::seconds(1);
+// After this long without a record, the latency of earlier ones extends no timeout.
+constexpr Duration kLatencyMemory = std::chrono::seconds(10);
 // Abandoning a call makes its connection check whether it is silent.
 constexpr Duration kSilentAppendTimeout = std::chrono::seconds(2);
 // A copy is slow if it trails the other one by kMaxLag on every record for kMaxLagDuration, and
@@ -57,8 +59,10 @@ FragmentWriter::FragmentWriter(const CopyClient& client, const proto::Fragment& 
       loop_(client.get_loop()),
       epoch_(Epoch{fragment.epoch()}),
       options_(std::move(options)),
-      copies_{{{{client, get_fragment_copy(fragment, 0), epoch_}},
-               {{client, get_fragment_copy(fragment, 1), epoch_}}}},
+      copies_{{{{client, get_fragment_copy(fragment, 0), epoch_},
+                ObservedTimeout(options_.max_slow_timeout)},
+               {{client, get_fragment_copy(fragment, 1), epoch_},
+                ObservedTimeout(options_.max_slow_timeout)}}},
       next_sequence_(Sequence{fragment.first_sequence()}),
       witness_(client, fragment, options_.on_unwitnessed_commit) {
   for (std::size_t index = 0; index < kCopyCount; ++index) {
@@ -69,6 +73,11 @@ FragmentWriter::FragmentWriter(const CopyClient& client, const proto::Fragment& 
 
 void FragmentWriter::append_record(const RecordHeader& header, const BlockData& data,
                                    const StageTicket& ticket, TimePoint now) {
+  if (pending_.empty() && commit_timeout_.find_timeout() &&
+      now - last_commit_time_ >= kLatencyMemory) {
+    commit_timeout_ = ObservedTimeout(options_.max_slow_timeout);
+    commit_timeout_.record_latency({}, now);
+  }
   PendingRecord& pending = pending_.emplace_back(*this, next_sequence_, header, data, now);
   ++next_sequence_;
   const CopyAppender::Route route =
@@ -154,6 +163,8 @@ void FragmentWriter::commit_synced_records() {
     const TimePoint start_time = std::max(last_commit_time_, pending_.front().send_time);
     last_commit_time_ = std::max({last_commit_time_, *sync_times[0], *sync_times[1]});
     const Duration wait = last_commit_time_ - start_time;
+    commit_timeout_.record_latency(last_commit_time_ - pending_.front().send_time,
+                                   last_commit_time_);
     for (std::size_t index = 0; index < kCopyCount; ++index) {
       const TimePoint sync_time = *sync_times[index];
       Duration& net_lag = copies_[index].net_lag_duration;
@@ -208,6 +219,7 @@ Future<> FragmentWriter::renew_lease_periodically(std::size_t copy_index) {
     if (response.is_ok()) {
       state.delays.record_response(response->body.load(), send_time, loop_.get_time(),
                                    own_delay.get_peak_delay());
+      state.renewal_timeout.record_latency(loop_.get_time() - send_time, loop_.get_time());
       state.lease_expiry = send_time + kUsableLeasePeriod;
       state.budget_bytes = response->body.dirty_budget_bytes();
       state.absent_bytes = std::min(response->body.absent_bytes(), state.budget_bytes);
@@ -234,7 +246,8 @@ Duration FragmentWriter::get_stall_timeout(std::size_t copy_index) const {
   const Duration own_delay = client_.get_local_service().get_scheduling_delay().get_peak_delay();
   const CopyDelays& delays = copies_[copy_index].delays;
   return std::max({options_.get_stall_timeout(), delays.get_scheduling_allowance(own_delay),
-                   delays.get_backlog_allowance()});
+                   delays.get_backlog_allowance(),
+                   copies_[copy_index].renewal_timeout.find_timeout().value_or(Duration())});
 }
 
 // A copy that completes other volumes' records has a queue. Replacing it would add to the load.
@@ -256,7 +269,11 @@ TimePoint FragmentWriter::get_stall_deadline(std::size_t copy_index) const {
   const Duration timeout = get_stall_timeout(copy_index);
   const bool is_shared = !appends[1 - copy_index].sync_time &&
                          get_progress_time(1 - copy_index) < progress_time + timeout / 2;
-  return progress_time + (is_shared ? std::max(timeout, kSharedStallTimeout) : timeout);
+  // A paused or partitioned copy answers no renewal, so it does not get the slow timeout.
+  const TimePoint slow_deadline = std::min(
+      progress_time + get_slow_timeout(), copies_[copy_index].delays.get_response_time() + timeout);
+  return std::max(progress_time + (is_shared ? std::max(timeout, kSharedStallTimeout) : timeout),
+                  slow_deadline);
 }
 
 // Halfway to a stall, an early renewal asks whether the copy works on other hosts' records. Returns
@@ -266,8 +283,12 @@ TimePoint FragmentWriter::poll_silent_copy(std::size_t copy_index) {
   if (pending_.front().appends[copy_index].sync_time) {
     return TimePoint::max();
   }
-  const TimePoint progress_time = get_progress_time(copy_index);
-  const TimePoint poll_time = progress_time + get_stall_timeout(copy_index) / 2;
+  const Duration timeout = get_stall_timeout(copy_index);
+  TimePoint progress_time = get_progress_time(copy_index);
+  if (get_slow_timeout() > timeout) {
+    progress_time = std::max(progress_time, state.delays.get_response_time());
+  }
+  const TimePoint poll_time = progress_time + timeout / 2;
   if (loop_.get_time() < poll_time) {
     return poll_time;
   }

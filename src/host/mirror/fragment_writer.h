@@ -21,6 +21,10 @@ struct FragmentWriterOptions {
   // A copy is suspect if it lacks the oldest record and makes no progress for this long. The writer
   // extends that while either host waits for its CPU.
   std::function<Duration()> get_stall_timeout;
+  // Positive if earlier fragments committed nothing within that timeout. A copy that answers its
+  // renewals then has this long for the first record, and later as long as the observed latency
+  // requires, up to this.
+  Duration max_slow_timeout{};
   // Sets the paid rate, weight, activity, dirty bytes and committed sequence of a request whose
   // is_local is set.
   std::function<void(proto::RenewLeaseRequest&)> describe_demand;
@@ -72,6 +76,10 @@ class FragmentWriter {
   bool has_failed_witness() const { return witness_.has_failed(); }
   // True if no copy has answered with an error.
   bool is_only_delayed() const;
+  // The present timeout of a copy that answers its renewals; see max_slow_timeout.
+  Duration get_slow_timeout() const {
+    return commit_timeout_.find_timeout().value_or(options_.max_slow_timeout);
+  }
   // Names the suspects and the causes; empty if there are none.
   std::string describe_problem() const;
   // Of the oldest uncommitted record, if there is one.
@@ -82,6 +90,7 @@ class FragmentWriter {
 
   struct CopyState {
     CopyAppender appender;
+    ObservedTimeout renewal_timeout;
     TimePoint lease_expiry;
     std::uint64_t budget_bytes = 0;
     std::uint64_t absent_bytes = 0;  // See proto::RenewLeaseResponse.
@@ -158,6 +167,7 @@ class FragmentWriter {
   std::uint64_t last_stage_id_ = 0;
   std::list<PendingRecord, PoolAllocator<PendingRecord>> pending_;
   TimePoint last_commit_time_;
+  ObservedTimeout commit_timeout_{options_.max_slow_timeout};
   Condition record_appended_;
   Future<> retries_;
   TaskSet tasks_;

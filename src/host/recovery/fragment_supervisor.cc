@@ -30,14 +30,8 @@ constexpr Duration kMaxLocalRetryInterval = seconds(30);
 constexpr Duration kDrainSearchInterval = seconds(1);
 
 // The timeout grows while fragments keep failing early, as on an overloaded cluster.
-Duration compute_initial_stall_timeout(unsigned short_fragment_count) {
+Duration compute_backoff_timeout(unsigned short_fragment_count) {
   return kStallTimeout * (1U << (std::max(short_fragment_count, 1U) - 1));
-}
-
-// For how long a fragment has that timeout, and its failure counts as early.
-Duration compute_short_lifetime(unsigned short_fragment_count) {
-  return std::max<Duration>(kShortFragmentLifetime * (1 + short_fragment_count),
-                            8 * compute_initial_stall_timeout(short_fragment_count));
 }
 
 template <typename Copies>
@@ -225,8 +219,7 @@ CopySelection FragmentSupervisor::make_selection() {
 Future<Status> FragmentSupervisor::replace_fragment() {
   if (short_fragment_count_ > 1) {
     COUNT_PROBE("host.seal_backed_off");
-    const unsigned exponent = std::min(short_fragment_count_, kMaxBackoffExponent);
-    co_await loop_.sleep_until(open_time_ + kRetryInterval * (1U << exponent));
+    co_await loop_.sleep_until(open_time_ + kRetryInterval * (1U << get_backoff_exponent()));
   }
   const CopySelection selection = make_selection();
   Future<std::vector<proto::Copy>> selected = select_copies(scope_.copies, selection);
@@ -272,6 +265,19 @@ Future<Status> FragmentSupervisor::replace_fragment() {
                        "end a drain with `twinblk node undrain`");
 }
 
+unsigned FragmentSupervisor::get_backoff_exponent() const {
+  return std::min(short_fragment_count_, kMaxBackoffExponent);
+}
+
+bool FragmentSupervisor::has_committed_record() const {
+  return index_.get_committed_sequence() >= writer_first_sequence_;
+}
+
+bool FragmentSupervisor::is_fragment_young() const {
+  return loop_.get_time() - open_time_ < kShortFragmentLifetime * (1 + get_backoff_exponent()) ||
+         (short_fragment_count_ > kMaxBackoffExponent && !has_committed_record());
+}
+
 void FragmentSupervisor::record_failure(const std::set<std::string>& suspects) {
   const std::string problem = writer_->describe_problem();
   const bool is_drain = problem.empty() && has_draining_mirror();
@@ -288,14 +294,15 @@ void FragmentSupervisor::record_failure(const std::set<std::string>& suspects) {
   for (const std::string& host : suspects) {
     failure_times_.try_emplace(host, now);
   }
-  const bool is_short =
-      !problem.empty() && now - open_time_ < compute_short_lifetime(short_fragment_count_);
+  const bool has_pending_record = writer_->find_oldest_progress().has_value();
+  const bool is_still_slow = has_pending_record && writer_->get_slow_timeout() >
+                                                       compute_backoff_timeout(kMaxBackoffExponent);
+  const bool is_short = !problem.empty() && (is_fragment_young() || is_still_slow);
+  unsigned max_count = is_still_slow ? short_fragment_count_ : kMaxBackoffExponent;
   // Each seal sends the records again, so none commits until the timeout exceeds the latency.
-  const proto::Fragment* open = find_open_fragment(scope_.metadata.get_record());
-  const bool is_uncommitted = open != nullptr && writer_->is_only_delayed() &&
-                              index_.get_committed_sequence() < Sequence{open->first_sequence()};
-  const unsigned max_count = is_uncommitted ? kMaxUncommittedBackoffExponent
-                                            : std::max(short_fragment_count_, kMaxBackoffExponent);
+  if (has_pending_record && !has_committed_record() && writer_->is_only_delayed()) {
+    max_count = kMaxUncommittedBackoffExponent;
+  }
   short_fragment_count_ = is_short ? std::min(short_fragment_count_ + 1, max_count) : 0;
 }
 
@@ -304,6 +311,7 @@ void FragmentSupervisor::start_writer(const proto::Fragment& fragment) {
                scope_.metadata.get_record().name(), fragment.epoch(), fragment.copies(0).host(),
                fragment.copies(1).host());
   writer_epoch_ = Epoch{fragment.epoch()};
+  writer_first_sequence_ = Sequence{fragment.first_sequence()};
   writer_witness_ = get_witness_host(fragment);
   open_time_ = loop_.get_time();
   has_local_copy_ = has_copy_on_host(fragment, scope_.copies.get_local_host());
@@ -317,10 +325,12 @@ void FragmentSupervisor::start_writer(const proto::Fragment& fragment) {
   FragmentWriterOptions options{
       .get_stall_timeout =
           [this] {
-            return loop_.get_time() - open_time_ < compute_short_lifetime(short_fragment_count_)
-                       ? compute_initial_stall_timeout(short_fragment_count_)
-                       : kStallTimeout;
+            return is_fragment_young() ? compute_backoff_timeout(get_backoff_exponent())
+                                       : kStallTimeout;
           },
+      .max_slow_timeout = short_fragment_count_ > kMaxBackoffExponent
+                              ? compute_backoff_timeout(short_fragment_count_)
+                              : Duration(),
       .describe_demand =
           [this, start = index_.get_committed_sequence()](proto::RenewLeaseRequest& request) {
             const Sequence committed = index_.get_committed_sequence();
@@ -335,7 +345,11 @@ void FragmentSupervisor::start_writer(const proto::Fragment& fragment) {
             request.set_activity(commit_queue_.get_admission().get_activity(request.is_local()));
           },
       .on_window = std::bind_front(&VolumeAdmission::set_window, &commit_queue_.get_admission()),
-      .on_commit = on_commit_,
+      .on_commit =
+          [this] {
+            on_commit_();
+            scope_.root_witness.record_commit(index_.get_committed_sequence());
+          },
       .on_change =
           [this] {
             scope_.metadata.notify_changed();
@@ -346,7 +360,8 @@ void FragmentSupervisor::start_writer(const proto::Fragment& fragment) {
             const Sequence trimmed = index_.get_trim_sequence();
             return trimmed < last_sequence ? index_.get_cost_bytes(trimmed, last_sequence) : 0;
           },
-      .on_unwitnessed_commit = std::bind_front(&RootWitness::record_commit, &scope_.root_witness)};
+      .on_unwitnessed_commit =
+          std::bind_front(&RootWitness::record_unwitnessed_commit, &scope_.root_witness)};
   writer_ = std::make_unique<FragmentWriter>(scope_.copies, fragment, std::move(options));
   commit_queue_.set_writer(*writer_, open_time_);
   scope_.metadata.notify_changed();

@@ -48,6 +48,10 @@ class FragmentSupervisor {
   Future<> search_drain_target();
   CopySelection make_selection();
   Future<Status> replace_fragment();
+  unsigned get_backoff_exponent() const;
+  // These describe the latest writer's fragment. A young one has the backoff's stall timeout.
+  bool has_committed_record() const;
+  bool is_fragment_young() const;
   void record_failure(const std::set<std::string>& suspects);
   void start_writer(const proto::Fragment& fragment);
   void stop_writer();
@@ -63,6 +67,7 @@ class FragmentSupervisor {
   unsigned short_fragment_count_ = 0;
   std::string writer_witness_;  // A manager may have removed it from the record since.
   Epoch writer_epoch_{};
+  Sequence writer_first_sequence_{};
   TimePoint open_time_;
   bool has_local_copy_ = false;
   Duration local_retry_interval_{};

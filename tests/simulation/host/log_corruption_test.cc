@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/probe.h"
 #include "metadata/lease/witness_host.h"
 #include "support/checkers/targets/target_check.h"
 #include "support/cluster/scripted_fixture.h"
@@ -460,32 +461,61 @@ TEST_F(EmptiedWitnessTest, IdleOwnerEndsItsDependenceOnTheFormerDevice) {
   EXPECT_EQ(read_block(*owner, 0), 2);
 }
 
-// The witness is rolled back with both copies, after one write a second.
+// The witness is rolled back with both copies, after one write every 100 ms.
 class RolledBackWitnessRun final : public JointRollbackTest {
  public:
-  bool are_writes_reverted(int write_count) {
+  // The devices return to their state before the last `write_count` writes.
+  bool are_writes_reverted(int earlier_write_count, int write_count) {
     start_and_overwrite_after_snapshots();
-    for (int count = 1; count < write_count; ++count) {
-      simulator->run_for(1s);
-      EXPECT_TRUE(write_block(*owner, 0, 2).is_ok());
+    write_periodically(earlier_write_count, 2);
+    for (SimulatedNode* host : {owner, mirror}) {
+      snapshots[host->name] = host->devices.front()->take_snapshot();
     }
+    witness_snapshot = witness->devices.front()->take_snapshot();
+    write_periodically(write_count, 3);
     simulator->run_for(20ms);
     roll_back_both_hosts(/*should_restart_managers=*/true);
     const Result<int> value = run_operation(get_guest(*owner).read_block(0));
-    return value.is_ok() && *value != 2;
+    return value.is_ok() && *value != 3;
   }
 
  private:
+  void write_periodically(int write_count, int value) {
+    for (int count = 0; count < write_count; ++count) {
+      simulator->run_for(100ms);
+      EXPECT_TRUE(write_block(*owner, 0, value).is_ok());
+    }
+  }
+
   void TestBody() override {}
 };
 
+TEST(RolledBackWitnessTest, WritesOfMoreThanASecondAreNotReverted) {
+  for (int earlier_write_count = 0; earlier_write_count < 12; ++earlier_write_count) {
+    EXPECT_FALSE(RolledBackWitnessRun().are_writes_reverted(earlier_write_count, 11))
+        << "earlier_write_count=" << earlier_write_count;
+  }
+}
+
 TEST(RolledBackWitnessTest, NoWriteIsReverted) {
   int reverted_count = 0;
-  while (reverted_count < 20 && RolledBackWitnessRun().are_writes_reverted(reverted_count + 1)) {
+  while (reverted_count < 20 && RolledBackWitnessRun().are_writes_reverted(0, reverted_count + 1)) {
     ++reverted_count;
   }
   expect_at_most("reverted_write_count", reverted_count, 0,
-                 ExpectedFailure{.regression_limit = 11});
+                 ExpectedFailure{.regression_limit = 10});
+}
+
+TEST_F(JointRollbackTest, WitnessedWritesCostOneRootCommitASecond) {
+  start_cluster();
+  const auto& counter = get_probe_counter("stripe_root.commit_started");
+  const std::uint64_t initial_count = counter;
+  for (int count = 0; count < 500; ++count) {
+    ASSERT_OK(write_block(*owner, 0, 1));
+    simulator->run_for(10ms);
+  }
+  simulator->run_for(10s);
+  EXPECT_LE(counter - initial_count, 6U);
 }
 
 TEST_F(JointRollbackTest, RemovedWitnessIsReplaced) {

@@ -71,6 +71,87 @@ TEST_P(VaryingLatencyTest, WritesCompleteAlthoughEveryDeviceTakesSeconds) {
   EXPECT_LT((simulator->get_elapsed_time() - start_time) / 1s, 120);
 }
 
+// Every cache device has been so slow that five successive fragments committed nothing.
+class StallAfterSlowPeriodTest : public SlowCacheDeviceTest {
+ protected:
+  void SetUp() override {
+    start_with_large_cache();
+    set_all_latencies(3s);
+    ASSERT_OK(run_operation(get_guest(*owner).write_blocks({0, 1}, 1), 45s));
+  }
+
+  void set_all_latencies(Duration latency) {
+    for (SimulatedNode* host : cluster->list_nodes(NodeType::kHost)) {
+      set_device_latency(*host, latency);
+    }
+  }
+
+  void write_serially(Duration duration) {
+    const Duration end_time = simulator->get_elapsed_time() + duration;
+    while (simulator->get_elapsed_time() < end_time) {
+      ASSERT_OK(write_block(*owner, 0, 2));
+      simulator->run_for(100ms);
+    }
+  }
+
+  // Starts a write, and returns the time until the fragment is replaced.
+  double measure_replacement_ms() {
+    const std::uint64_t epoch = read_record().epoch();
+    const Duration start_time = simulator->get_elapsed_time();
+    Future<Status> write = get_guest(*owner).write_blocks({0, 1}, 3);
+    while (read_record().epoch() == epoch && simulator->get_elapsed_time() < start_time + 30s) {
+      simulator->run_for(5ms);
+    }
+    const Duration duration = simulator->get_elapsed_time() - start_time;
+    EXPECT_TRUE(run_operation(std::move(write), 45s).is_ok());
+    return std::chrono::duration<double, std::milli>(duration).count();
+  }
+
+  void isolate_mirror() { cluster->get_fabric().set_isolated(find_current_mirror().name, true); }
+};
+
+TEST_F(StallAfterSlowPeriodTest, FragmentIsKeptWhileEveryDeviceStaysSlow) {
+  const std::uint64_t epoch = read_record().epoch();
+  write_serially(60s);
+  EXPECT_EQ(read_record().epoch(), epoch);
+}
+
+TEST_F(StallAfterSlowPeriodTest, SilentMirrorIsReplacedWithin250Ms) {
+  set_all_latencies(100us);
+  write_serially(12s);
+  isolate_mirror();
+  EXPECT_LT(measure_replacement_ms(), 250);
+}
+
+TEST_F(StallAfterSlowPeriodTest, SilentMirrorDoesNotGetTheTimeoutOfASlowDevice) {
+  write_serially(12s);
+  set_device_latency(*owner, 100us);
+  isolate_mirror();
+  EXPECT_LT(measure_replacement_ms(), 250);
+}
+
+TEST_F(StallAfterSlowPeriodTest, HungDeviceOfAnIdleVolumeIsReplacedWithin250Ms) {
+  set_all_latencies(100us);
+  simulator->run_for(12s);
+  set_device_latency(find_current_mirror(), 1h);
+  EXPECT_LT(measure_replacement_ms(), 250);
+}
+
+TEST_F(StallAfterSlowPeriodTest, HungDeviceOfABusyVolumeIsReplacedWithin250Ms) {
+  set_all_latencies(100us);
+  write_serially(12s);
+  set_device_latency(find_current_mirror(), 1h);
+  EXPECT_LT(measure_replacement_ms(), 250);
+}
+
+TEST_F(StallAfterSlowPeriodTest, SilentMirrorOfAYoungFragmentIsReplacedWithin250Ms) {
+  set_all_latencies(100us);
+  write_serially(1s);
+  isolate_mirror();
+  expect_at_most("replacement_ms", measure_replacement_ms(), 250,
+                 ExpectedFailure{.regression_limit = 1500});
+}
+
 // With 2 MiB in flight, it behaves like a saturated device of 40 MB/s, which must be kept.
 TEST_F(SlowCacheDeviceTest, BusyMirrorWithConstantHighLatencyIsReplaced) {
   start_with_large_cache();
