@@ -46,6 +46,7 @@ class ObservedTimeout {
   explicit ObservedTimeout(Duration max_timeout) : max_timeout_(max_timeout) {}
 
   void record_latency(Duration latency, TimePoint now);
+  void forget_latencies() { timeout_ = Duration(); }
   // Nothing before the first sample.
   std::optional<Duration> find_timeout() const { return timeout_; }
 

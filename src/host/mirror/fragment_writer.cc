@@ -20,6 +20,7 @@ constexpr Duration kMaxStageWait = milliseconds(20);
 constexpr Duration kMaxQueueDuration = std::chrono::seconds(10);
 // If neither copy makes progress, the cause is probably shared, and a new fragment would stall too.
 constexpr Duration kSharedStallTimeout = std::chrono::seconds(1);
+constexpr Duration kMaxSlowTimeout = milliseconds(19'200);
 // After this long without a record, the latency of earlier ones extends no timeout.
 constexpr Duration kLatencyMemory = std::chrono::seconds(10);
 // Abandoning a call makes its connection check whether it is silent.
@@ -35,6 +36,11 @@ constexpr int kSimilarSpeedFactor = 4;
 const proto::Copy& get_fragment_copy(const proto::Fragment& fragment, int index) {
   CHECK(fragment.copies_size() == 2, "copy_count={}", fragment.copies_size());
   return fragment.copies(index);
+}
+
+// It stays zero unless earlier fragments have committed nothing.
+ObservedTimeout create_observed_timeout(const FragmentWriterOptions& options) {
+  return ObservedTimeout(options.initial_slow_timeout > Duration() ? kMaxSlowTimeout : Duration());
 }
 
 Future<StageTicket> wait_for_transfer(EventLoop& loop, StageTicket ticket,
@@ -59,12 +65,12 @@ FragmentWriter::FragmentWriter(const CopyClient& client, const proto::Fragment& 
       loop_(client.get_loop()),
       epoch_(Epoch{fragment.epoch()}),
       options_(std::move(options)),
-      copies_{{{{client, get_fragment_copy(fragment, 0), epoch_},
-                ObservedTimeout(options_.max_slow_timeout)},
-               {{client, get_fragment_copy(fragment, 1), epoch_},
-                ObservedTimeout(options_.max_slow_timeout)}}},
+      copies_{
+          {{{client, get_fragment_copy(fragment, 0), epoch_}, create_observed_timeout(options_)},
+           {{client, get_fragment_copy(fragment, 1), epoch_}, create_observed_timeout(options_)}}},
       next_sequence_(Sequence{fragment.first_sequence()}),
-      witness_(client, fragment, options_.on_unwitnessed_commit) {
+      witness_(client, fragment, options_.on_unwitnessed_commit),
+      commit_timeout_(create_observed_timeout(options_)) {
   for (std::size_t index = 0; index < kCopyCount; ++index) {
     tasks_.add_task(renew_lease_periodically(index));
   }
@@ -75,8 +81,7 @@ void FragmentWriter::append_record(const RecordHeader& header, const BlockData& 
                                    const StageTicket& ticket, TimePoint now) {
   if (pending_.empty() && commit_timeout_.find_timeout() &&
       now - last_commit_time_ >= kLatencyMemory) {
-    commit_timeout_ = ObservedTimeout(options_.max_slow_timeout);
-    commit_timeout_.record_latency({}, now);
+    commit_timeout_.forget_latencies();
   }
   PendingRecord& pending = pending_.emplace_back(*this, next_sequence_, header, data, now);
   ++next_sequence_;

@@ -23,8 +23,8 @@ struct FragmentWriterOptions {
   std::function<Duration()> get_stall_timeout;
   // Positive if earlier fragments committed nothing within that timeout. A copy that answers its
   // renewals then has this long for the first record, and later as long as the observed latency
-  // requires, up to this.
-  Duration max_slow_timeout{};
+  // requires.
+  Duration initial_slow_timeout{};
   // Sets the paid rate, weight, activity, dirty bytes and committed sequence of a request whose
   // is_local is set.
   std::function<void(proto::RenewLeaseRequest&)> describe_demand;
@@ -76,9 +76,9 @@ class FragmentWriter {
   bool has_failed_witness() const { return witness_.has_failed(); }
   // True if no copy has answered with an error.
   bool is_only_delayed() const;
-  // The present timeout of a copy that answers its renewals; see max_slow_timeout.
+  // The present timeout of a copy that answers its renewals; see initial_slow_timeout.
   Duration get_slow_timeout() const {
-    return commit_timeout_.find_timeout().value_or(options_.max_slow_timeout);
+    return commit_timeout_.find_timeout().value_or(options_.initial_slow_timeout);
   }
   // Names the suspects and the causes; empty if there are none.
   std::string describe_problem() const;
@@ -167,7 +167,7 @@ class FragmentWriter {
   std::uint64_t last_stage_id_ = 0;
   std::list<PendingRecord, PoolAllocator<PendingRecord>> pending_;
   TimePoint last_commit_time_;
-  ObservedTimeout commit_timeout_{options_.max_slow_timeout};
+  ObservedTimeout commit_timeout_;
   Condition record_appended_;
   Future<> retries_;
   TaskSet tasks_;

@@ -297,7 +297,7 @@ void FragmentSupervisor::record_failure(const std::set<std::string>& suspects) {
   const bool has_pending_record = writer_->find_oldest_progress().has_value();
   const bool is_still_slow = has_pending_record && writer_->get_slow_timeout() >
                                                        compute_backoff_timeout(kMaxBackoffExponent);
-  const bool is_short = !problem.empty() && (is_fragment_young() || is_still_slow);
+  const bool is_short = is_still_slow || (!problem.empty() && is_fragment_young());
   unsigned max_count = is_still_slow ? short_fragment_count_ : kMaxBackoffExponent;
   // Each seal sends the records again, so none commits until the timeout exceeds the latency.
   if (has_pending_record && !has_committed_record() && writer_->is_only_delayed()) {
@@ -328,9 +328,9 @@ void FragmentSupervisor::start_writer(const proto::Fragment& fragment) {
             return is_fragment_young() ? compute_backoff_timeout(get_backoff_exponent())
                                        : kStallTimeout;
           },
-      .max_slow_timeout = short_fragment_count_ > kMaxBackoffExponent
-                              ? compute_backoff_timeout(short_fragment_count_)
-                              : Duration(),
+      .initial_slow_timeout = short_fragment_count_ > kMaxBackoffExponent
+                                  ? compute_backoff_timeout(short_fragment_count_)
+                                  : Duration(),
       .describe_demand =
           [this, start = index_.get_committed_sequence()](proto::RenewLeaseRequest& request) {
             const Sequence committed = index_.get_committed_sequence();

@@ -508,7 +508,7 @@ TEST(RolledBackWitnessTest, NoWriteIsReverted) {
 
 TEST_F(JointRollbackTest, WitnessedWritesCostOneRootCommitASecond) {
   start_cluster();
-  const auto& counter = get_probe_counter("stripe_root.commit_started");
+  const auto& counter = get_probe_counter("host.commit_stored_in_root");
   const std::uint64_t initial_count = counter;
   for (int count = 0; count < 500; ++count) {
     ASSERT_OK(write_block(*owner, 0, 1));

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "metadata/lease/witness_host.h"
 #include "support/checkers/targets/target_check.h"
 #include "support/cluster/scripted_fixture.h"
 
@@ -78,6 +79,9 @@ class StallAfterSlowPeriodTest : public SlowCacheDeviceTest {
     start_with_large_cache();
     set_all_latencies(3s);
     ASSERT_OK(run_operation(get_guest(*owner).write_blocks({0, 1}, 1), 45s));
+    // A witness that stays slow is replaced, together with the fragment.
+    set_device_latency(cluster->get_node(get_witness_host(*read_record().fragments().rbegin())),
+                       100us);
   }
 
   void set_all_latencies(Duration latency) {
@@ -125,9 +129,9 @@ TEST_F(StallAfterSlowPeriodTest, SilentMirrorIsReplacedWithin250Ms) {
 
 TEST_F(StallAfterSlowPeriodTest, SilentMirrorDoesNotGetTheTimeoutOfASlowDevice) {
   write_serially(12s);
-  set_device_latency(*owner, 100us);
   isolate_mirror();
-  EXPECT_LT(measure_replacement_ms(), 250);
+  // The owner's device takes 3 s, and two copies without progress have 1 s.
+  EXPECT_LT(measure_replacement_ms(), 1100);
 }
 
 TEST_F(StallAfterSlowPeriodTest, HungDeviceOfAnIdleVolumeIsReplacedWithin250Ms) {
