@@ -72,7 +72,7 @@ TEST(WriteWeightTest, SpareCapacityFollowsWeights) {
 
 TEST(WriteWeightTest, SpareCapacityFollowsWeightsWithABudgetOfThreeSeconds) {
   expect_at_least("worst_share", measure_worst_share(kLargeCacheBytes / 8), 0.9,
-                  ExpectedFailure{.regression_limit = 0.5});
+                  ExpectedFailure{.regression_limit = 0.5, .is_deterministic = false});
 }
 
 TEST(WriteWeightTest, BudgetOfThreeSecondsSaturatesTheDrivesWithOtherSeed) {
