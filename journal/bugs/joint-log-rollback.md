@@ -132,10 +132,22 @@ The cost: a power loss that empties one cache device now also needs that command
 releases name no generation, and keep the old rule until their owner's upgrade seals them.
 
 The other cases of `JointRollbackTest` now roll the witness back instead of wiping it. If the managers have not seen its mark yet, nothing
-distinguishes that from a power loss of three hosts: no surviving machine knows of the write. `RolledBackWitnessTest` is the expected failure.
-Those 10 s are no impossibility: the owner could also store its commits in the root once a second, at a cost in root commits. That was not tried.
+distinguishes that from a power loss of three hosts: no surviving machine knows of the write. That left 10 s.
 
-The argument below covers only the instant of the acknowledgement, not these windows.
+## A rolled-back witness
+
+The owner now also stores witnessed commits in the root. Twice a second it checks whether the root has the sequence of the previous check, and otherwise
+commits the latest. Each destage stores that sequence too, so a volume that destages twice a second adds nothing, nor does an idle one.
+`RolledBackWitnessTest.WritesOfMoreThanASecondAreNotReverted` failed before.
+
+| Choice | Cost if all 70,000 volumes write | Result |
+|---|---|---|
+| The root, once a second | By arithmetic, 700 synced writes a second for each of 300 servers, and about 60 anchors for each host | Chosen |
+| The root, ten times a second | 7,000 for each server, and 30 for each volume, which exceeds many a volume's own destage | Rejected on paper |
+| High-water marks in etcd, once a second | One key a second for each host shard, in etcd and on nine replicas | Rejected on paper: the managers are the first bottleneck |
+
+One second remains if three devices are rolled back together, and longer while the root cannot commit. `RolledBackWitnessTest.NoWriteIsReverted` is the expected failure.
+The argument below covers only the instant of the acknowledgement, not that window.
 
 ## What remains
 
