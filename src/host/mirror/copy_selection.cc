@@ -80,27 +80,23 @@ std::vector<std::string> choose_hosts(const CopyClient& client, const CopySelect
   return chosen;
 }
 
-// Prefers a third rack. A partner must have answered with a working device, since the registered
-// one of a silent host may never return. The hosts of this rack are normally not probed.
+// Prefers a third rack. The host must have answered with a working device, since the registered
+// one of a silent host may never return.
 void choose_witness(const CopyClient& client, std::vector<proto::Copy>& copies,
                     const CopyReports& reports) {
   const HostDirectory& directory = client.get_directory();
   std::vector<std::string> hosts =
       list_witness_candidates(directory, copies[0].host(), copies[1].host());
   std::erase_if(hosts, [&](const std::string& host) {
-    return reports.contains(host) ? reports.at(host).body.is_device_failed()
-                                  : std::ranges::count(directory.get_partners(), host) > 0;
+    return !reports.contains(host) || reports.at(host).body.is_device_failed();
   });
   const auto best = std::ranges::max_element(hosts, {}, [&](const std::string& host) {
-    return std::pair(reports.contains(host),
-                     directory.are_in_different_racks(host, copies[0].host()) &&
-                         directory.are_in_different_racks(host, copies[1].host()));
+    return directory.are_in_different_racks(host, copies[0].host()) &&
+           directory.are_in_different_racks(host, copies[1].host());
   });
   if (best != hosts.end()) {
     copies.back().set_witness_host(*best);
-    copies.back().set_witness_device_generation(reports.contains(*best)
-                                                    ? reports.at(*best).body.device_generation()
-                                                    : client.get_registered_generation(*best));
+    copies.back().set_witness_device_generation(reports.at(*best).body.device_generation());
   }
 }
 
@@ -122,12 +118,16 @@ class BackgroundProbe {
       co_await changed_.wait();
       reports.merge(answers_);
     }
+    co_await wait_for_answers();
+    reports.merge(answers_);
+  }
+
+  Future<> wait_for_answers() {
     const TimePoint deadline = start_time_ + kProbeGracePeriod;
     while (pending_count_ > 0 && client_.get_loop().get_time() < deadline) {
       co_await wait_at_most(client_.get_loop(), deadline - client_.get_loop().get_time(),
                             changed_.wait());
     }
-    reports.merge(answers_);
   }
 
   const CopyReports& get_answers() const { return answers_; }
@@ -148,6 +148,19 @@ class BackgroundProbe {
   Condition changed_;
   TaskSet probes_;
 };
+
+// The hosts of this rack are normally not probed.
+Future<> choose_rack_witness(const CopyClient& client, std::vector<proto::Copy>& copies) {
+  BackgroundProbe probe(client);
+  for (std::string& host :
+       list_witness_candidates(client.get_directory(), copies[0].host(), copies[1].host())) {
+    if (std::ranges::count(client.get_directory().get_rack_partners(), host) > 0) {
+      probe.start_probe(std::move(host));
+    }
+  }
+  co_await probe.wait_for_answers();
+  choose_witness(client, copies, probe.get_answers());
+}
 
 }  // namespace
 
@@ -249,7 +262,11 @@ Future<std::vector<proto::Copy>> select_copies(const CopyClient& client, CopySel
     reports.merge(
         co_await client.probe_hosts(std::move(rack_hosts), has_working_host, kProbeGracePeriod));
   }
-  co_return choose_copies(client, selection, reports);
+  std::vector<proto::Copy> copies = choose_copies(client, selection, reports);
+  if (!copies.empty() && selection.retained_hosts.empty() && copies.back().witness_host().empty()) {
+    co_await choose_rack_witness(client, copies);
+  }
+  co_return std::move(copies);
 }
 
 }  // namespace twinblk

@@ -21,11 +21,13 @@ class Server final : public Export {
                 .group = std::move(group),
                 .arbiter{loop, socket_path, std::move(export_label)}} {
     volume.set_guest_size_bytes(shared_.arbiter.get_earlier_guest_size_bytes());
+    shared_.group->set_absent_user_source([this] { return shared_.arbiter.get_absent_user_id(); });
     if (shared_.arbiter.has_absent_owner()) {
       connections_.add_task(track_overwrites());
     }
   }
   ~Server() override {
+    shared_.group->set_absent_user_source(nullptr);
     // The host's next process needs the record to fail a remaining guest's requests.
     if (shared_.has_ended && connection_count_ == 0) {
       shared_.arbiter.remove_record();
@@ -62,7 +64,9 @@ class Server final : public Export {
  private:
   Future<> track_overwrites() {
     constexpr Duration kOwnerPollInterval = std::chrono::seconds(1);
-    shared_.overwrites = shared_.group->get_overwrites().start_tracking();
+    OverwriteFile& file = shared_.arbiter.get_overwrite_file();
+    shared_.overwrites = shared_.group->get_overwrites().start_tracking(
+        file.load_ranges(), std::bind_front(&OverwriteFile::append_range, &file));
     // A frontend may enable one ring before it starts the next.
     for (bool has_fetched = false; !has_fetched && shared_.arbiter.has_owner();) {
       has_fetched = shared_.fetched_queues.any();
