@@ -16,6 +16,7 @@
 #include "manager/status/link_diagnosis.h"
 #include "manager/status/manager_visibility.h"
 #include "manager/status/volume_health.h"
+#include "metadata/lease/root_lease_transitions.h"
 #include "qos/tuning.h"
 
 namespace twinblk {
@@ -147,6 +148,19 @@ std::set<ShardId> list_critical_shards(const MetadataCache& cache, const FleetSu
   return shards;
 }
 
+// The conversion stores an image as a hidden volume with the image's id, which no command can name.
+std::string describe_subject(const MetadataCache& cache, const proto::VolumeRecord& volume) {
+  if (!is_hidden(volume) || !volume.has_legacy_layer()) {
+    return "volume " + volume.name();
+  }
+  for (const auto& [name, record] : cache.get_image_table().get_images()) {
+    if (record.image().id() == volume.id()) {
+      return "image " + name;
+    }
+  }
+  return "deleted image or volume " + volume.name();
+}
+
 void add_volumes(const MetadataCache& cache, const FleetSurvey& survey, const Status& visibility,
                  admin::v1::ClusterStatus& status, std::vector<Problem>& problems) {
   status.set_volume_count(cache.get_names().size());
@@ -187,7 +201,7 @@ void add_volumes(const MetadataCache& cache, const FleetSurvey& survey, const St
     }
     if (health.level != RedundancyLevel::kOk) {
       problems.push_back(
-          {health.level, fmt::format("volume {}{}: {}", volume.name(),
+          {health.level, fmt::format("{}{}: {}", describe_subject(cache, volume),
                                      health.is_refused ? " is refused" : "", health.problem)});
     }
   }

@@ -69,8 +69,11 @@ class VolumeAssessor {
       add_loss(fmt::format(
           "range_count={} of its unconverted blocks is unreadable; start the storage nodes "
           "with their original devices, or overwrite the blocks that `twinblk volume salvage` "
-          "lists and delete the earlier snapshots",
-          count));
+          "lists {}",
+          count,
+          is_hidden(volume_)
+              ? "in each of its clones, flatten the clones and delete any image of it"
+              : "and delete the earlier snapshots"));
     }
     constexpr std::string_view kAdvice = "; `twinblk volume salvage` of a clone lists them";
     if (!volume_.damaged_snapshot_names().empty()) {

@@ -99,8 +99,9 @@ class ConversionTest : public CloneFixture {
   // The image has four chunks, over which its segments rotate.
   void convert_image() {
     SimulatedEventLoop& loop = cluster->get_operator_loop();
-    SimulatedNetwork network(cluster->get_fabric(), loop, {"released", "storage"});
-    RpcServer server(loop);
+    SimulatedNetwork& network =
+        chunk_network.emplace(cluster->get_fabric(), loop, PeerIdentity{"released", "storage"});
+    RpcServer& server = chunk_server.emplace(loop);
     server.register_method<proto::ReadFrozenChunkRequest, proto::FrozenBlocks>(
         {"host"}, [this](const PeerIdentity& /*peer*/, const auto& request) {
           return Future<Result<Message<proto::FrozenBlocks>>>::make_ready(read_chunk(request.body));
@@ -129,6 +130,8 @@ class ConversionTest : public CloneFixture {
   std::uint64_t unlisted_id = 0;
   bool has_lost_block = false;  // The first one.
   std::vector<std::uint64_t> read_chunk_indexes;
+  std::optional<SimulatedNetwork> chunk_network;
+  std::optional<RpcServer> chunk_server;
 };
 
 TEST_F(ConversionTest, AbandonedRefusalReleasesAnUnlistedObject) {
@@ -184,9 +187,25 @@ TEST_F(ConversionTest, ChunksAfterALostBlockAreFreed) {
 TEST_F(ConversionTest, UnreadableBlockThatIsNotConvertedIsReported) {
   has_lost_block = true;
   convert_image();
-  const auto status = simulator.run_until_ready(cluster->get_status());
-  EXPECT_THAT(status->problems(),
-              testing::Contains(testing::ContainsRegex("unconverted blocks.*snapshots")));
+  const auto get_cluster_status = [this] {
+    simulator.run_for(10s);
+    return *simulator.run_until_ready(cluster->get_status());
+  };
+  const auto has_problem = [](const std::string& subject) {
+    return testing::Contains(
+        testing::ContainsRegex("^" + subject + ": .*unconverted blocks.*flatten the clones"));
+  };
+  EXPECT_THAT(get_cluster_status().problems(), has_problem("image base"));
+
+  attach_new_clone("clone", "base");
+  apply_command(&Manager::delete_image, "base");
+  EXPECT_THAT(get_cluster_status().problems(), has_problem("deleted image or volume base"));
+
+  write_blocks("clone", {0, 1}, 2);
+  apply_command(&Manager::destage_volume, "clone");
+  apply_command(&Manager::flatten_volume, "clone");
+  EXPECT_THAT(get_cluster_status().problems(), testing::IsEmpty());
+  EXPECT_EQ(read_blocks("clone", {1, 8}), 7);
 }
 
 TEST_F(ConversionTest, UnlistedReplicaOfARestoredMapCountsOnlyOnceTheListedNodesAreRemoved) {
