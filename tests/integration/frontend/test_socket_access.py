@@ -93,5 +93,7 @@ def test_root_keeps_no_user_out(socket_path: Path) -> None:
 def test_second_user_cannot_read_a_volume_that_only_root_has_open(socket_path: Path) -> None:
     with connect_nbd(f"nbd+unix:///?socket={socket_path}"):
         contents = read_as_other_user(socket_path, socket_path.stat().st_gid)
+        # The regression limit: only members of socket_group can do so.
+        assert read_as_other_user(socket_path, OTHER_GROUP_ID) == b""
     with expect_known_bug("socket_group opens every volume without an unprivileged user"):
         assert contents == b""

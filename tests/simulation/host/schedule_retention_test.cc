@@ -96,5 +96,23 @@ TEST_F(ScheduleRetentionTest, RetentionDoesNotWaitForTheDestageDelay) {
   EXPECT_THAT(list_snapshot_dates(), ElementsAre("19700101"));
 }
 
+TEST_F(ScheduleRetentionTest, StagingVolumeGetsNoSchedule) {
+  start_cluster();
+  api::CreateVolumeRequest creation;
+  creation.set_name("incomplete-" + std::string(32, '0'));
+  creation.set_size_bytes(kMiB);
+  creation.set_paid_iops(100);
+  ASSERT_OK(
+      get_status(run_operation(cluster->call_manager(&Manager::create_volume, creation, 20s))));
+  api::SetSnapshotScheduleRequest request;
+  request.mutable_schedule()->set_name(creation.name() + "@auto");
+  request.mutable_schedule()->set_interval_seconds(60);
+  request.mutable_schedule()->set_keep_count(1);
+  const Status status = get_status(
+      run_operation(cluster->call_manager(&Manager::set_snapshot_schedule, request, 20s)));
+  EXPECT_EQ(status.get_code(), ErrorCode::kFailedPrecondition);
+  EXPECT_THAT(status.get_message(), testing::HasSubstr("unfinished restore or import"));
+}
+
 }  // namespace
 }  // namespace twinblk

@@ -177,6 +177,45 @@ TEST_F(StormTest, HostServesThePaidRatesThatItHasAccepted) {
                   ExpectedFailure{.regression_limit = 0.1});
 }
 
+// The volumes of `twinblk bench` at a tenth of their rates. The CPU model is calibrated to the real
+// host, which serves every rate until collection starts and about 0.87 of them afterwards.
+TEST_F(StormTest, FullHostKeepsItsRatesDuringCollection) {
+  options = {
+      .host_count = 2,
+      .storage_count = 11,
+      .cache_size_bytes = 400 * kMiB,
+      .storage_size_bytes = 256 * kGiB,
+      .scrub_interval = 1h,
+      .storage_rack_count = 6,
+      .cache_device = {.max_latency = 60us, .is_zero_elided = true},
+      .storage_device = {.max_latency = 60us, .is_zero_elided = true},
+      .host_cpu = CpuModel{.event_time = 7200ns, .message_time = 14400ns, .kib_time = 1500ns},
+      .stripes = kProductionStripes};
+  scenario.emplace(get_test_seed(), options);
+  std::vector<std::uint64_t> paid_rates{2000, 800, 500, 400, 300, 200, 200, 150, 150};
+  paid_rates.insert(paid_rates.end(), 5, 100);
+  paid_rates.insert(paid_rates.end(), 16, 50);
+  for (const std::uint64_t paid_iops : paid_rates) {
+    movers.push_back(&scenario->add_volume("host0", paid_iops / 50 * kMiB, paid_iops));
+  }
+  for (const LoadedVolume* volume : movers) {
+    scenario->destage_volume(*volume);
+  }
+  for (LoadedVolume* volume : movers) {
+    volume->load = {
+        .request_bytes = 8 * kKiB, .queue_depth = 32, .requests_per_second = volume->paid_iops};
+  }
+  constexpr double kTotalPaidIops = 6000;
+  expect_at_least("initial_served_fraction",
+                  compute_goodput(movers, scenario->run_for(2s)) / kTotalPaidIops, 0.95);
+  scenario->run_for(2s);
+  const TimeInterval interval = scenario->run_for(8s);
+  expect_at_least("served_fraction", compute_goodput(movers, interval) / kTotalPaidIops, 0.98,
+                  ExpectedFailure{.regression_limit = 0.8});
+  expect_at_least("worst_window", find_worst_window(movers, interval), kWindowTarget,
+                  ExpectedFailure{.regression_limit = 0.15});
+}
+
 TEST_F(StormTest, CpuShortfallIsSharedByPaidRate) {
   options.host_cpu = CpuModel{.event_time = 20us, .message_time = 40us};
   scenario.emplace(get_test_seed(), options);
@@ -235,6 +274,29 @@ TEST_F(StormTest, OversubscriptionByAReaderWithAShortQueueIsReportedUntilItsRate
   scenario->set_paid_iops(*movers.front(), 2700);
   scenario->run_for(2s);
   EXPECT_EQ(sample_oversubscription(100ms), 0);
+}
+
+TEST_F(StormTest, WriterThatGetsItsRateNearTheCapacityIsNotReportedAsOversubscribed) {
+  options.host_count = options.storage_count = 3;
+  options.storage_size_bytes = 256 * kGiB;
+  options.cache_device = options.storage_device = {.max_latency = 60us, .is_zero_elided = true};
+  options.scrub_interval = 1h;
+  scenario.emplace(get_test_seed(), options);
+  constexpr std::uint64_t kWriterIops = 1110;
+  movers.push_back(&scenario->add_volume("host0", 32 * kMiB, kWriterIops));
+  scenario->destage_volume(*movers.front());
+  limit_backend(Duration(1s) / 1700);
+  set_mover_load({.request_bytes = 16 * kKiB, .write_fraction = 1, .queue_depth = 32});
+  scenario->run_for(5s);
+  constexpr int kSampleCount = 40;
+  int false_report_count = 0;
+  for (int index = 0; index < kSampleCount; ++index) {
+    const Duration end_time = scenario->run_for(250ms).end_time;
+    const bool has_rate = find_worst_window(movers, {end_time - 3s, end_time}) >= kWindowTarget;
+    false_report_count += get_status().is_oversubscribed() && has_rate ? 1 : 0;
+  }
+  expect_at_most("false_report_fraction", static_cast<double>(false_report_count) / kSampleCount, 0,
+                 ExpectedFailure{.regression_limit = 0.5, .is_deterministic = false});
 }
 
 // No drive has a fault, but units wait in the drives' queues. The cluster has 24 groups.

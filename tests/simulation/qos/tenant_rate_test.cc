@@ -266,6 +266,32 @@ TEST_F(TenantRateTest, MisalignedZeroingKeepsItsRate) {
   expect_at_least("misaligned_zeroes_miss_rate", measure_worst_window(writer), kWindowTarget);
 }
 
+// The neighbour's weight leaves no spare rate.
+TEST_F(TenantRateTest, MisalignedZeroingKeepsItsRateWithSlowSyncs) {
+  start_cluster();
+  LoadedVolume& writer = add_volume("host0", 100);
+  scenario->set_paid_iops(saturate_backend(1000, 1500), 1500, /*weight=*/1'000'000);
+  for (SimulatedNode* node : scenario->get_cluster().list_nodes(NodeType::kStorage)) {
+    node->devices.front()->get_options().sync_latency = 30ms;
+  }
+  writer.choose_offset = make_misaligned_offsets();
+  writer.load = {
+      .request_bytes = 12 * kKiB, .write_fraction = 1, .queue_depth = 32, .is_discard = true};
+  expect_at_least("worst_window", measure_worst_window(writer, 8s), kWindowTarget,
+                  ExpectedFailure{.regression_limit = 0.4});
+}
+
+// Its dirty budget lasts two seconds, and the neighbour's weight leaves no spare rate.
+TEST_F(TenantRateTest, WriterWithALowRateKeepsItAfterABurst) {
+  start_cluster();
+  LoadedVolume& writer = add_volume("host0", 100, kVolumeBytes, 0);
+  scenario->set_paid_iops(saturate_backend(1000, 1500), 1500, /*weight=*/1'000'000);
+  scenario->run_for(2s);
+  writer.load = {.request_bytes = 16 * kKiB, .write_fraction = 1, .queue_depth = 32};
+  expect_at_least("worst_window", measure_worst_window(writer, 12s), kWindowTarget,
+                  ExpectedFailure{.regression_limit = 0.45, .is_deterministic = false});
+}
+
 TEST_F(TenantRateTest, SparseReaderKeepsItsRateAfterASequentialStart) {
   start_cluster();
   LoadedVolume& reader = add_volume("host0", 500);

@@ -9,6 +9,7 @@
 #include "backend/node/conversion/device_freeze.h"
 #include "backend/node/conversion/frozen_chunk_service.h"
 #include "backend/node/store/device_store_fixture.h"
+#include "support/checkers/targets/target_check.h"
 
 namespace twinblk::conversion {
 namespace {
@@ -530,6 +531,43 @@ TEST_F(FrozenChunksTest, NearlyFullNodeIsRefusedUnlessItGetsAnotherDrive) {
   EXPECT_EQ(check_space(slot_count * 3 / 4, kSizeBytes), kOk);
   EXPECT_EQ(check_space(slot_count, kSizeBytes), kNoSpace);
   EXPECT_EQ(server.device.get_counters().write_count, 0);
+}
+
+// Dirty data and overwrites ahead of the copy take new stripes while their chunks are allocated.
+TEST_F(FrozenChunksTest, NodeThatPassesTheSpaceCheckStoresAnOverwriteOfEveryBlock) {
+  Server& server = servers[0];
+  SimulatedDevice::Snapshot accepted_pages;
+  std::uint64_t accepted_block_count = 0;
+  while (true) {
+    for (std::uint64_t index = 0; index < kGeometry.chunk_block_count; ++index) {
+      write_block(accepted_block_count + index, 1, "a");
+    }
+    server.builder.write_checkpoint();
+    server.device.restore_snapshot(server.builder.get_pages());
+    if (!simulator.run_until_ready(check_conversion_space({&server.device}, 0)).is_ok()) {
+      break;
+    }
+    accepted_pages = server.device.take_snapshot();
+    accepted_block_count += kGeometry.chunk_block_count;
+  }
+  ASSERT_GT(accepted_block_count, 0);
+  server.device.restore_snapshot(accepted_pages);
+  restart_server(server);
+
+  constexpr std::uint32_t kUnitPageCount = 16;
+  const BlockData pages = StoreFixture::make_pages(0, kUnitPageCount);
+  std::uint64_t unit_count = 0;
+  while (simulator
+             .run_until_ready(server.drive->write_unit(
+                 StoreFixture::make_unit(unit_count, kUnitPageCount), {pages.bytes},
+                 pages.checksums, stripe::SpaceClass::kDestage, loop.get_time()))
+             .is_ok()) {
+    ++unit_count;
+  }
+  expect_at_least(
+      "overwritten_fraction",
+      static_cast<double>(unit_count * kUnitPageCount) / static_cast<double>(accepted_block_count),
+      1, ExpectedFailure{.regression_limit = 0.33});
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 
 #include "backend/volume/format/map_format.h"
 #include "backend/volume/tests/snapshot_fixture.h"
+#include "support/checkers/targets/target_check.h"
 #include "support/simulator/environment.h"
 
 namespace twinblk::stripe {
@@ -72,13 +73,26 @@ class CostRun : public SnapshotFixture {
     });
   }
 
-  Costs read_random_blocks() {
-    constexpr int kReadCount = 50'000;
-    return measure_costs(kReadCount, [this] {
-      for (int index = 0; index < kReadCount; ++index) {
+  Costs read_random_blocks(std::uint64_t read_count = 50'000) {
+    return measure_costs(read_count, [&] {
+      for (std::uint64_t index = 0; index < read_count; ++index) {
         CHECK(run_operation(get_volume().read({choose_block(), 1})).is_ok());
       }
     });
+  }
+
+  // The workload of `bench/snapshots.py depth`: each commit changes eight blocks, and then a new
+  // lease holder reads 2,000.
+  Costs read_on_new_holder(bool has_snapshots) {
+    for (std::uint64_t id = 1; id <= kSnapshotCount; ++id) {
+      stage_random_blocks(8);
+      commit_with_changes(has_snapshots ? make_snapshot_change(id) : proto::RootChanges());
+    }
+    release_volume();
+    holder.reset();
+    options.memory = create_map_memory(kGiB);
+    open_volume();
+    return read_random_blocks(2000);
   }
 
   // Returns the device bytes of a new reader's diff, without those of its opening.
@@ -139,6 +153,17 @@ TEST(SnapshotCostTest, ThousandSnapshotsAddAtMostATenthToDeviceCosts) {
     EXPECT_LE(costs.operation_count, 1.1 * baseline.operation_count) << workload;
     EXPECT_LE(costs.device_bytes, 1.1 * baseline.device_bytes) << workload;
   }
+}
+
+// The leaves also have the snapshots' entries, which a read of the volume loads and decodes.
+TEST(SnapshotCostTest, ThousandSnapshotsAddAtMostATenthToTheMapReadsOfANewHolder) {
+  constexpr std::uint64_t kBlockCount = 8192;
+  const Costs baseline = CostRun(kBlockCount).read_on_new_holder(/*has_snapshots=*/false);
+  const Costs costs = CostRun(kBlockCount).read_on_new_holder(/*has_snapshots=*/true);
+  EXPECT_LE(costs.operation_count, 1.1 * baseline.operation_count);
+  // One operation of each read is for its data.
+  expect_at_most("map_read_ratio", (costs.operation_count - 1) / (baseline.operation_count - 1),
+                 1.1, ExpectedFailure{.regression_limit = 2.4});
 }
 
 TEST(SnapshotCostTest, DiffRevertAndDeletionReadOnlyTheChangedLeaves) {

@@ -23,14 +23,20 @@ TEST_F(AccessLimitsTest, HostOfACloneReadsNoLaterWriteOfItsParent) {
   write_blocks("source", {1024, 8}, 2);
   apply_command(&Manager::destage_volume, "source");
   const proto::VolumeRecord source = read_volume_records(*cluster).at(0);
-  const std::shared_ptr<HostBackend> backend = connect_to_backend(
-      cluster->get_operator_loop(), create_network("host1"), cluster->get_manager_endpoints());
-  const std::unique_ptr<LayeredVolume> parent =
-      backend->open_snapshot({VolumeId{source.id()}, source.root_group_id(), kRemainingStateId});
-  const Result<std::vector<Extent>> extents = simulator.run_until_ready(
-      limit_duration(cluster->get_operator_loop(), 10s, parent->read({1024, 8})));
-  const bool has_read = extents.is_ok() && !extents->front().is_zero();
-  expect_at_most("read_write_count", has_read ? 1 : 0, 0, ExpectedFailure{.regression_limit = 1});
+  const auto can_read_write = [&](const std::string& host) {
+    const std::shared_ptr<HostBackend> backend = connect_to_backend(
+        cluster->get_operator_loop(), create_network(host), cluster->get_manager_endpoints());
+    const std::unique_ptr<LayeredVolume> parent =
+        backend->open_snapshot({VolumeId{source.id()}, source.root_group_id(), kRemainingStateId});
+    const Result<std::vector<Extent>> extents = simulator.run_until_ready(
+        limit_duration(cluster->get_operator_loop(), 10s, parent->read({1024, 8})));
+    return extents.is_ok() && !extents->front().is_zero();
+  };
+  // host2 has no clone, so its read exceeds the limit.
+  const std::array<std::string, 2> hosts{"host1", "host2"};
+  expect_at_most("reading_host_count",
+                 static_cast<double>(std::ranges::count_if(hosts, can_read_write)), 0,
+                 ExpectedFailure{.regression_limit = 1});
 }
 
 TEST_F(AccessLimitsTest, HostReadsNoRecordOfAVolumeThatItHasNeverServed) {
@@ -41,6 +47,7 @@ TEST_F(AccessLimitsTest, HostReadsNoRecordOfAVolumeThatItHasNeverServed) {
   proto::GetVolumeRequest request;
   request.set_volume_id(read_volume_records(*cluster).at(0).id());
   const auto view = simulator.run_until_ready(manager.call<proto::VolumeView>(request, kTimeout));
+  EXPECT_FALSE(view.is_ok() && view->has_capability());
   expect_at_most("read_record_count", view.is_ok() && view->volume().name() == "source" ? 1 : 0, 0,
                  ExpectedFailure{.regression_limit = 1});
 }

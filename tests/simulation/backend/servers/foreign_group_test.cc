@@ -126,12 +126,16 @@ TEST_F(ForeignGroupTest, ServerReadsNoWrappedKeyAndSetsNoFence) {
 TEST_F(ForeignGroupTest, ServerReadsNoRoot) {
   start_with_peer(3);
   const ReplicaCaller sweep{peer_->loop, peer_->rpc_client, *peer_->groups, /*omits_keys=*/true};
+  const ReplicaCaller caller{peer_->loop, peer_->rpc_client, *peer_->groups};
   int root_count = 0;
   for (const proto::RootReplicaAddress& replica : list_replicas(
            *get_table().find_group(record_.root_group_id), {proto::GroupMember::IN_SYNC})) {
-    const Result<proto::ListRootsResponse> page = run_operation(sweep.list_slots(replica, 0));
-    root_count += page.is_ok() ? page->slots_size() : 0;
+    for (const ReplicaCaller* lister : {&sweep, &caller}) {
+      const Result<proto::ListRootsResponse> page = run_operation(lister->list_slots(replica, 0));
+      root_count += page.is_ok() ? page->slots_size() : 0;
+    }
   }
+  // The limit is one for each replica, so it fails if a listing with keys succeeds too.
   expect_at_most("listed_root_count", root_count, 0, ExpectedFailure{.regression_limit = 3});
 }
 

@@ -85,7 +85,14 @@ TEST_P(UnevenDrivesTest, FullClusterOfThreeServersGainsSpaceFromTwoMore) {
   ASSERT_NO_FATAL_FAILURE(fill_cluster());
   // Five drives can hold 5/3 of the data. A ratio of one means that the new ones stay empty.
   expect_at_least("capacity_ratio", static_cast<double>(end_block_) / first_end_block, 1.5,
-                  ExpectedFailure{.regression_limit = 1});
+                  ExpectedFailure{.regression_limit = 1.02});
+
+  // The remedy in docs/known-issues.md.
+  cluster_->add_server(/*rack_index=*/5);
+  get_simulator().run_for(60s);
+  ASSERT_NO_FATAL_FAILURE(fill_cluster());
+  expect_at_least("capacity_ratio_of_six_drives", static_cast<double>(end_block_) / first_end_block,
+                  1.5);
 }
 
 TEST_P(UnevenDrivesTest, GrownClusterFillsItsNewDrives) {
