@@ -4,7 +4,6 @@
 
 #include "manager/snapshots/snapshot_records.h"
 #include "support/cluster/scripted_fixture.h"
-#include "support/cluster/simulated_journal_file.h"
 
 namespace twinblk {
 namespace {
@@ -28,15 +27,15 @@ class CommandTimeoutTest : public ScriptedFixture {
     return start_command(&Manager::create_snapshots, request);
   }
 
-  void set_journals_writable(bool is_writable) {
+  void crash_storage_nodes() {
     for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
-      node->journals[0] = is_writable ? "" : SimulatedJournalFile::kUnwritableContents;
+      cluster->crash_node(*node, CrashMode::kProcessKill);
     }
   }
 };
 
 TEST_F(CommandTimeoutTest, SnapshotNamesTheMetadataReplicas) {
-  set_journals_writable(false);
+  crash_storage_nodes();
   EXPECT_THAT(run_operation(start_snapshot()).get_status().get_message(),
               HasSubstr("storage nodes that replicate the metadata have answered"));
 }
@@ -64,14 +63,17 @@ TEST_F(CommandTimeoutTest, DriveCommandWaitsForTheMetadataReplicas) {
   ASSERT_EQ(run_operation(start_command(&Manager::update_drive, request)).get_status().get_code(),
             ErrorCode::kTimeout);
 
-  set_journals_writable(false);
+  crash_storage_nodes();
   request.set_action(api::UpdateDriveRequest::UNDRAIN);
-  EXPECT_THAT(
-      run_operation(start_command(&Manager::update_drive, request)).get_status().get_message(),
-      HasSubstr("a loss of etcd would undo it"));
-  set_journals_writable(true);
-  ASSERT_OK(
-      get_status(run_operation(cluster->call_manager(&Manager::update_drive, request, kTimeout))));
+  // A command that needs no quorum also waits for the replicas, but for less than this timeout.
+  const auto undrain_drive = [&] {
+    return run_operation(cluster->call_manager(&Manager::update_drive, request, 10s)).get_status();
+  };
+  EXPECT_THAT(undrain_drive().get_message(), HasSubstr("a loss of etcd would undo it"));
+  for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+    cluster->start_node(*node);
+  }
+  ASSERT_OK(undrain_drive());
 }
 
 }  // namespace

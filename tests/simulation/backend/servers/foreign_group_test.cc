@@ -120,6 +120,8 @@ TEST_F(ForeignGroupTest, ServerReadsNoWrappedKeyAndSetsNoFence) {
       EXPECT_THAT(call_replica(sweep, read)->slot().root(), Not(HasSubstr("wrapped key")));
     }
   }
+  // The error alone does not show that the fence had no effect.
+  write_blocks({0, 1}, 7);
 }
 
 // The sweep needs the rest of the roots of all groups.
