@@ -41,4 +41,4 @@ would break each script of the released manual.
 path need `--create` on the second. A caller without the right to back up no longer leaves an empty repository.
 
 **A bug of the fix.** Every backup into a directory failed while the managers still ran 4020294, as a tester of the fixes showed with `backup_fails_with_previous_managers.py`. Such managers
-now count as knowing no path. That script passes; it needs the old program, so the suite has no test of it.
+now count as knowing no path. That script passes. `test_previous_manager.py` hides the new method behind a proxy, and fails with the fix reverted.

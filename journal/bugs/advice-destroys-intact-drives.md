@@ -11,3 +11,4 @@ back, and the managers refused them. The warning said to empty each device, and 
 before it returns, if they answer.
 
 **Tests.** `JointMetadataRollbackTest.DrivesOfNodesWithFormerStateDirectoriesAreNotAbandoned` and `RollbackPastARestoreIsDetected`.
+Each fails with its part of the fix reverted.

@@ -9,6 +9,10 @@
 **Dropped fix.** That size was limited to two full rounds and decayed between rounds, with a time constant of 1 s. One run of the script then gave 1.02; it had failed in six of eight.
 But `StorageCpuOverloadTest` fell to 0.77, and no test showed the gain.
 
-**No test.** The simulator kept the rate and had short rounds without the fix: after a fill or light writes, with the neighbour on either host, and with requests of 16 or 256 KiB.
+**Failed tests.** The simulator kept the rate and had short rounds without the fix: after a fill or light writes, with the neighbour on either host, and with requests of 16 or 256 KiB.
 The script does not fail every time.
 A port to pytest with fio kept the rate in all 12 runs and was dropped. Two later runs of the script passed too, without a fix, so the one pass with the dropped fix proves little.
+
+**Expected failure.** The simulator shows the symptom once the neighbour's weight leaves no spare rate and the dirty budget is small. `WriterWithALowRateKeepsItAfterABurst`,
+with a budget of two seconds, gets windows of 0.51 to 0.89 with twelve seeds. With four times that budget, one seed in four got 0.53.
+The misses also occur if the writer never exceeds its paid rate, so the burst is not their cause there, and the real bug may have another one.

@@ -13,3 +13,4 @@ they are refused as foreign, and a restore of their own, into an empty etcd, ret
 **Limit.** Blank nodes with the original's names keep the id, since their devices may only be absent. With one authority they can impersonate those nodes anyway.
 
 **Test.** `RollbackClaimTest.NodesOfAClusterThatStartedFromABackupAreNoWitnesses`.
+It fails with the fix reverted.

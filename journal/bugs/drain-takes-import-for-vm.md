@@ -5,4 +5,4 @@
 The staging volume of a restore or import is attached to a host that the manager chose, and the drain treated it as a guest's. It now detaches it, and a running command
 continues on another host. `volume migrate`, which printed an empty socket path, and `schedule set` refuse a staging name like the other commands.
 
-`DrainDependentsTest.StagingVolumeIsDetachedByADrainAndCannotMigrate` failed before, and the script passes. The schedule's refusal has no test. There is no cost.
+`DrainDependentsTest.StagingVolumeIsDetachedByADrainAndCannotMigrate` failed before, and the script passes. `StagingVolumeGetsNoSchedule` fails with the schedule's refusal reverted. There is no cost.

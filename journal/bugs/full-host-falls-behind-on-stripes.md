@@ -26,3 +26,7 @@ There is no margin: offered 120,000, the host serves 51,500 to 59,100, where 1e3
 has fallen behind may never catch up; this was not tested. In those overloaded runs, two shards were 91 to 98% busy and the third 31 to 38%.
 On tmpfs, 5 s after the prefill, the p99 is 81 ms to 1.2 s even before collection. Neither was diagnosed.
 [performance.md](../../docs/reference/performance.md) has every run. The sequential writer was not measured again, because the machine lacked fio.
+
+**Expected failure.** `StormTest.FullHostKeepsItsRatesDuringCollection` runs the benchmark's 30 volumes at a tenth of their rates. Its CPU model was chosen to match the real host: every rate is served
+until collection starts, and then 0.84 to 0.88 of them, with a worst window of 0.26 to 0.52 (twelve seeds). It notices a change in the events, messages and bytes for each request, and in the fairness.
+It cannot notice faster or slower code, and the simulated host has one CPU and no `SliceScheduler`.

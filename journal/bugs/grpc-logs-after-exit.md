@@ -5,4 +5,4 @@
 gRPC shuts down on a detached thread, which logged after spdlog's static destructor had freed the default logger. Every program that uses gRPC had this race. gRPC's messages now go through
 a reference that is never released.
 
-No test forces the race, so the fix rests on the sanitizer's report. There is no cost.
+`GrpcLogDeathTest` logs through gRPC after it has released the default logger, and fails with the fix reverted. It does not force the race itself. There is no cost.

@@ -35,7 +35,7 @@ that one state directory with etcd would refuse every volume for good. Counting 
 **Cost.** Each command takes one more round trip and one synced drive write, and times out while every drive of the replica nodes hangs. Failovers and
 new mirrors do not wait. A cluster whose etcd and state directories are returned to earlier copies is refused as a whole, where it used to run on without the later commands.
 
-`drive drain`, `undrain` and `remove` were confirmed without a write quorum. They now wait for one.
+`drive drain`, `undrain` and `remove` were confirmed without a write quorum. They now wait for one. `DriveCommandWaitsForTheMetadataReplicas` fails with that reverted.
 
 ## What remains
 

@@ -7,3 +7,4 @@ the other nodes had verified the former records. If they were no quorum without 
 have that. Each node is judged alone, since two could hide each other's revocation.
 
 **Test.** `test_revoked_replica.py`.
+It fails with the fix reverted.

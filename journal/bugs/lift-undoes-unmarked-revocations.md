@@ -10,3 +10,4 @@ release keeps that unknown field. A reinstatement during a refusal adds the name
 undone, which is the safe side. The lift of a refusal from before this change keeps every entry.
 
 **Tests.** `RefusalLimitsTest.LiftKeepsARevocationWithoutAnUpdateKey` and `LiftKeepsAReinstatementThatOnlyTheManagersKnow`.
+Each fails with its part of the fix reverted.

@@ -11,4 +11,5 @@
 **Test.** `TenantRateTest.MisalignedZeroingKeepsItsRate`: 0.53 before, 1.0 after. Requests of 12 KiB went from 0.35 to 0.90.
 
 **Still open.** In the script the neighbour's weight leaves no spare rate. The mean is now 1.03, but single seconds get 0.71.
-That run shared its CPUs with another cluster. The simulator gives 0.99 for the same load, so no test shows it.
+That run shared its CPUs with another cluster. The simulator gives 0.99 for requests of 4 KiB on fast drives.
+With requests of 12 KiB and syncs of 30 ms it gives 0.20 to 0.77 for twelve seeds, which is the expected failure `MisalignedZeroingKeepsItsRateWithSlowSyncs`.

@@ -9,3 +9,6 @@ frees about what it writes. It can still use up the margin, by the summaries' ov
 
 **Test.** The tester's script needs a released binary. It stopped at both of its sizes before the fix, and completes at both after it.
 The repository has no test of this yet.
+
+**Open.** The space check reserves nothing for dirty data or overwrites. `NodeThatPassesTheSpaceCheckStoresAnOverwriteOfEveryBlock` is the expected failure: the fullest
+drive of 32 MiB that passes can store new versions of 0.35 of its blocks before a chunk is freed. It measures that margin, and runs no host.

@@ -12,4 +12,6 @@ one. Answering without the keys instead of refusing is unsafe: a member that is 
 
 **Remedy.** Upgrade the node that reports the stripes.
 
-**Test.** None. It needs the released binary, which the tests do not have.
+**Test.** `PreviousReleaseTest.MissedDeletionsAreNotReportedAsLostStripes` is an expected failure. The tests lack the released binary, so current servers send that release's root requests, without
+`omits_keys`. That alone gives 4 lost groups, and none with the field, which confirms the third cause. It takes one such server that missed deletions, and another that has restarted since it made them.
+The test also checks that the data is intact and that the upgrade ends the report. It does not cover the tombstones.

@@ -12,3 +12,4 @@ describes as a leftover. `volume delete` succeeded, and after the lift the publi
 **Cost.** A real leftover keeps its space until then.
 
 **Test.** `StagingVolumeRestoreTest.PublishedVolumeIsNotDeletedUnderItsStagingName`.
+It fails with the fix reverted.

@@ -14,4 +14,4 @@ volume waited until it returned or was removed. A completed drain now writes `re
 the host has been undrained or has another device. A host of 4020294 reports no such number.
 
 **Test.** `RefusedWitnessTest`. `JournalLossTest.NewHostIsDrainedDuringARefusal` is its control.
-`JournalLossTest.LiftedVolumeDoesNotWaitForADrainedWitness` shows the second bug.
+`JournalLossTest.LiftedVolumeDoesNotWaitForADrainedWitness` shows the second bug, and fails with its fix reverted.

@@ -15,3 +15,4 @@ loss of etcd at that moment would refuse every volume.
 
 **Tests.** `JointMetadataRollbackTest.DevicesShowItAlthoughEtcdIsEmpty`, `NewerButOutdatedStateDirectoriesLiftNothing`, `RefusalOutlastsTheDrivesThatShowedIt`
 and `LogShowsItIfTheDrivesHaveNoPosition`.
+Each fails with its part of the fix reverted.

@@ -8,5 +8,6 @@
 not prevent that recovery.
 
 **Test.** `SalvagedCopyOfAPlaintextVolumeHasAKey`. `PlaintextVolumeIsSalvagedAndFlattenedWithoutAMasterKey` is unchanged.
+The first fails with the fix reverted.
 
 **Cost.** Such a copy depends on the master key. Its inherited blocks stay plaintext until `volume flatten`.

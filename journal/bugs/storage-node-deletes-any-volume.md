@@ -25,6 +25,8 @@ and never a merge of a root without its keys.
 - Making a catch-up wait for the confirmation: a replica that lacks a tombstone for some seconds harms nothing, and one that waits delays commits.
 
 **Tests.** Three of `DeletionConfirmationTest` and three of `ConfirmedSweepTest` failed with the confirmation switched off. `ForeignGroupTest` has the keys and the table.
+Its tests fail with the check of the keys, of updates or of the table's source reverted. The check of updates was not covered at first: the fence took effect, and the check
+of the keys still returned the expected error. The test now commits afterwards.
 
 **Cost.** While no manager answers, a deletion spreads no further, and the sweep frees no orphan of a volume that it has not confirmed yet. A server learns
 another's newer table up to 1 s later then. In a rolling upgrade, a manager of 4020294 confirms everything, and a storage node of that release cannot list the

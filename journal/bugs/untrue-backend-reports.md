@@ -14,4 +14,5 @@ were already reported in every sample. The test is `StormTest.OversubscriptionBy
 **Real processes.** On three devices of 1,700 IOPS, a reader that pays for 7,000 at depth 32 was never reported before, and is now from the third second on.
 
 **Still open.** There, an overwriter that gets its paid 1,500 IOPS is reported as oversubscribed in 9 of 70 samples, and in 3 before, with one run each. The median capacity fell only from 5,209
-to 5,084. A simulated test of this passed, so it has no expected failure.
+to 5,084. The expected failure is `WriterThatGetsItsRateNearTheCapacityIsNotReportedAsOversubscribed`: up to 15 of 40 samples report it, with nine of twelve seeds, while the writer
+has had 0.9 of its rate for three seconds. Its paid rate is at the reported capacity; at 0.9 of that, the simulator gives no report.
