@@ -91,6 +91,12 @@ TEST_F(AbandonedRefusalTest, VolumeIsFreedIfTheBackupPrecedesEveryVolume) {
   restore_backup();
   restore_request.set_abandon_refusals(true);
   restore_backup();
+  // The limit fails if this volume's space stays allocated too.
+  create_volume("later");
+  attach_volume("later", "host0");
+  write_blocks("later", {0, 256}, 2);
+  apply_command(&Manager::destage_volume, "later");
+  delete_volume("later");
   simulator.run_for(120s);
   expect_at_most("allocated_mib", static_cast<double>(get_allocated_bytes()) / kMiB, 0,
                  ExpectedFailure{.regression_limit = 4});
