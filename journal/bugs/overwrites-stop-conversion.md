@@ -8,7 +8,7 @@ was zero, and the copy waited like a guest's write, although only it could free 
 frees about what it writes. It can still use up the margin, by the summaries' overhead, on a long way to the first overwritten chunk.
 
 **Test.** The tester's script needs a released binary. It stopped at both of its sizes before the fix, and completes at both after it.
-The repository has no test of this yet.
+`ConversionTest.CopyContinuesWhileGuestsWaitForSpace` fails with the fix reverted. Its mock frees no chunk, so it checks only the first commit.
 
 **Open.** The space check reserves nothing for dirty data or overwrites. `NodeThatPassesTheSpaceCheckStoresAnOverwriteOfEveryBlock` is the expected failure: the fullest
 drive of 32 MiB that passes can store new versions of 0.35 of its blocks before a chunk is freed. It measures that margin, and runs no host.

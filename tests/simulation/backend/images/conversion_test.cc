@@ -173,6 +173,28 @@ TEST_F(ConversionTest, ImageIsCopiedOneChunkAfterAnother) {
   EXPECT_THAT(read_chunk_indexes, testing::ElementsAre(0, 1, 2, 3));
 }
 
+// Only the copy frees chunks, so it must not wait for space as a guest's write does.
+TEST_F(ConversionTest, CopyContinuesWhileGuestsWaitForSpace) {
+  auto request = make_request<admin::v1::CreateVolumeRequest>("filler");
+  request.set_size_bytes(kGiB);
+  request.set_paid_iops(10'000);
+  require_success(run_command(&Manager::create_volume, request).get_status());
+  attach_volume("filler", "host1");
+  Future<Status> write;
+  std::uint64_t block = 0;
+  do {
+    write = guests.at("filler")->write_blocks({block, 64}, 2);
+    block += 64;
+  } while (simulator.run_until([&write] { return write.is_ready(); }, 10s) &&
+           write.get_value().is_ok());
+  ASSERT_FALSE(write.is_ready());
+
+  convert_image();
+  ASSERT_FALSE(write.is_ready());
+  const proto::ConversionProgress progress = get_progress(unlisted_id);
+  EXPECT_GT(progress.converted_block_counts(0), 0);
+}
+
 TEST_F(ConversionTest, ChunksAfterALostBlockAreFreed) {
   has_lost_block = true;
   convert_image();
