@@ -14,7 +14,7 @@ Ending in every unverified generation was rejected: a lift could return a volume
 and its reads need the stores' metadata.
 
 An independent tester (a model) who read the fix saw that the abandonment would free the chunks of a listed clone's
-unlisted ancestor. It now frees nothing while any chain of records is broken. That has no test in the repository; the
+unlisted ancestor. It now frees nothing while any chain of records is broken. `AbandonedRefusalKeepsEveryObjectWhileAnAncestorIsUnknown` fails with that reverted. The
 tester's `abandon_destroys_salvaged_clone` showed it and now passes.
 
 **Test.** `test_refusal_by_a_release_does_not_block_the_conversion`, `test_abandoned_refusal_ends_the_conversion` and
