@@ -27,6 +27,8 @@ exceed 40 s. A first version of the test allowed 20 s, and passed without the fi
 measured, and the tester's script was no longer available.
 
 **Open.** A device that becomes slow by a constant 25 to 75 ms during a backlog reorders nothing, and is kept.
+Two more rules were rejected without a run. One shard could drain its writes and time a small one, but the other shards and all reads share the device, so a
+healthy device with their queue would be replaced for all of its volumes. The gaps between completions show a bandwidth only on a device that serves one write at a time.
 
 **Test.** `VaryingLatencyTest`. `SlowCacheDeviceTest.BusyMirrorWithConstantHighLatencyIsReplaced` is an expected failure. It limits
 the guest's latency, since the earlier one limited a Boolean and could not get worse.

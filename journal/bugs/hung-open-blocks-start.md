@@ -11,4 +11,6 @@ creation of a new file has no timeout.
 
 **Not fixed.** A state directory on a hung file system still blocks the start, until it answers. No fix was coded. A host that started without it
 would forget its revocations and its evidence of a rollback of etcd, and one that exited would stay down where no service manager restarts it.
+A temporary directory has the first cost twice: what the host records there is lost when it returns to its own. `status` shows the waiting host as down, and
+[names a running one](misleading-drain-check-and-timeout-reports.md) whose directory hangs.
 `test_host_starts_although_its_state_directory_hangs` is the expected failure, and also requires that the host starts afterwards.

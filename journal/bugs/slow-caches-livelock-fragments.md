@@ -27,6 +27,6 @@ The script now measures 0.18 s after either kind of slow period.
 **Cost.** While every device is slow, one that hangs cannot be told from the others for four times their latency, and each waiting volume sends about 13 renewals a second to a copy.
 
 **Open.** After several short fragments, the next has a timeout of up to 1.2 s for 10 s, also for a silent mirror. That backoff is older, and keeps an
-overloaded cluster from sealing without end. `SilentMirrorOfAYoungFragmentIsReplacedWithin250Ms` is the expected failure.
+overloaded cluster from sealing without end. `SilentMirrorOfAYoungFragmentIsReplacedWithin250Ms` is the expected failure, and `HungDeviceAmongSlowOnes*` that of the cost.
 
 **Test.** `VaryingLatencyTest.WritesCompleteAlthoughEveryDeviceTakesSeconds` and `StallAfterSlowPeriodTest`.

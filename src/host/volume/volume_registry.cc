@@ -281,6 +281,9 @@ VolumeRegistry::Reply<proto::HostReport> VolumeRegistry::handle_request(
   if (const Status status = device_.get_read_cache_status(); !status.is_ok()) {
     report.set_read_cache_error(std::string(status.get_message()));
   }
+  if (const Status status = context_.manager.get_journal().get_write_status(); !status.is_ok()) {
+    report.set_journal_error(std::string(status.get_message()));
+  }
   report.set_cache_index_bytes(device_.get_read_cache().get_index_size_bytes());
   const VolumeId selected_id{request.body.volume_id()};
   for (const auto& [volume_id, controller] : controllers_) {

@@ -86,6 +86,18 @@ void add_read_cache_problems(const FleetSurvey& survey, std::vector<Problem>& pr
   }
 }
 
+// The host still serves and mirrors, and other nodes record the metadata's position too.
+void add_journal_warnings(const FleetSurvey& survey, admin::v1::ClusterStatus& status) {
+  std::set<std::string> hosts;
+  for (const auto& [shard, report] : survey) {
+    if (report.is_ok() && !report->journal_error().empty() &&
+        hosts.insert(shard.node_name).second) {
+      status.add_warnings(fmt::format("host {} cannot write to its state_directory: {}",
+                                      shard.node_name, report->journal_error()));
+    }
+  }
+}
+
 void add_nodes(const ManagerContext& context, const FleetSurvey& survey, const Status& visibility,
                admin::v1::ClusterStatus& status, std::vector<Problem>& problems) {
   const MetadataCache& cache = context.cache;
@@ -117,6 +129,7 @@ void add_nodes(const ManagerContext& context, const FleetSurvey& survey, const S
     }
   }
   add_read_cache_problems(survey, problems);
+  add_journal_warnings(survey, status);
 }
 
 std::set<ShardId> list_silent_storage_shards(const MetadataCache& cache,

@@ -19,6 +19,8 @@ using namespace std::chrono_literals;
 // A shard without a replica syncs only if no other response has come for this long.
 constexpr Duration kMaxSilence = 1500ms;
 constexpr Duration kMaxWriteWait = 1s;
+constexpr Duration kHungWriteDuration = 10s;
+constexpr Duration kWriteRetryInterval = 5s;
 constexpr std::size_t kMaxRecentEntryCount = 1024;
 constexpr std::size_t kMinReplacedFileBytes = 256 * kKiB;
 constexpr std::size_t kMaxUnwrittenBytes = 16 * kMiB;
@@ -217,10 +219,12 @@ proto::JournalUpdate NodeJournal::make_complete_update() const {
 Future<> NodeJournal::write_continuously() {
   std::size_t file_bytes = 0;
   std::size_t max_file_bytes = 0;
-  bool has_failed = false;
   while (true) {
-    while (attempted_update_count_ == update_count_) {
+    while (attempted_update_count_ == update_count_ && write_status_.is_ok()) {
       co_await updated_.wait();
+    }
+    if (attempted_update_count_ == update_count_) {
+      co_await wait_at_most(loop_, kWriteRetryInterval, updated_.wait());
     }
     const std::uint64_t update_count = update_count_;
     const Revision replica_revision =
@@ -237,9 +241,11 @@ Future<> NodeJournal::write_continuously() {
     } else {
       write = file_->append_contents(std::move(frames));
     }
+    write_start_time_ = loop_.get_time();
     const Status status = co_await write;
+    write_start_time_.reset();
     needs_replacement_ = needs_replacement_ || !status.is_ok();
-    if (!std::exchange(has_failed, !status.is_ok()) && has_failed) {
+    if (std::exchange(write_status_, status).is_ok() && !status.is_ok()) {
       spdlog::error("cannot write the metadata journal: {}", status);
     }
     if (status.is_ok()) {
@@ -248,6 +254,15 @@ Future<> NodeJournal::write_continuously() {
     attempted_update_count_ = update_count;
     written_.notify_all();
   }
+}
+
+Status NodeJournal::get_write_status() const {
+  const Duration duration = write_start_time_ ? loop_.get_time() - *write_start_time_ : Duration();
+  if (duration >= kHungWriteDuration) {
+    return make_error(ErrorCode::kTimeout, "a write has been pending for duration_s={}",
+                      duration / 1s);
+  }
+  return write_status_;
 }
 
 // Other nodes record the same facts, so a failed or stalled file does not stop this one.

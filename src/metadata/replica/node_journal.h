@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -54,6 +55,8 @@ class NodeJournal {
   proto::StoredObjects describe_stored_objects() const;
   // Waits up to a second until the file has what was accepted so far.
   Future<> wait_until_written();
+  // An error if the file's latest write failed, or has been pending for 10 s.
+  Status get_write_status() const;
 
   // `server` must be destroyed before this object.
   void register_methods(RpcServer& server);
@@ -129,6 +132,8 @@ class NodeJournal {
   bool needs_replacement_ = true;  // The file may end with a torn frame, or frames were dropped.
   std::uint64_t update_count_ = 0;
   std::uint64_t attempted_update_count_ = 0;  // Those whose write has ended.
+  Status write_status_;
+  std::optional<TimePoint> write_start_time_;  // Of the pending write.
   Condition updated_;
   Condition written_;
   std::vector<Future<>> reports_;  // By manager.

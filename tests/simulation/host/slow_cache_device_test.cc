@@ -156,6 +156,12 @@ TEST_F(StallAfterSlowPeriodTest, SilentMirrorOfAYoungFragmentIsReplacedWithin250
                  ExpectedFailure{.regression_limit = 1500});
 }
 
+TEST_F(StallAfterSlowPeriodTest, HungDeviceAmongSlowOnesIsReplacedWithin4Seconds) {
+  set_device_latency(find_current_mirror(), 1h);
+  expect_at_most("replacement_ms", measure_replacement_ms(), 4000,
+                 ExpectedFailure{.regression_limit = 20'000});
+}
+
 // With 2 MiB in flight, it behaves like a saturated device of 40 MB/s, which must be kept.
 TEST_F(SlowCacheDeviceTest, BusyMirrorWithConstantHighLatencyIsReplaced) {
   start_with_large_cache();

@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "support/checkers/targets/target_check.h"
 #include "support/cluster/scripted_fixture.h"
 #include "support/cluster/simulated_journal_file.h"
 
@@ -34,20 +33,31 @@ TEST_F(StatusWarningTest, DrainOfTheOnlyDriveOfARackIsReported) {
   EXPECT_THAT(run_operation(cluster->get_status())->warnings(), Not(has_warning));
 }
 
-TEST_F(StatusWarningTest, FullStateDirectoryOfAHostIsReported) {
+class StateDirectoryWarningTest : public ScriptedFixture,
+                                  public testing::WithParamInterface<const char*> {};
+INSTANTIATE_TEST_SUITE_P(Faults, StateDirectoryWarningTest,
+                         testing::Values(SimulatedJournalFile::kUnwritableContents,
+                                         SimulatedJournalFile::kHungContents),
+                         [](const auto& parameter) { return std::string(parameter.param); });
+
+TEST_P(StateDirectoryWarningTest, HostIsNamedUntilItsJournalIsWritten) {
   start_cluster();
-  owner->journals[0] = SimulatedJournalFile::kUnwritableContents;
+  simulator->run_for(3s);
+  const std::string contents = std::exchange(owner->journals[0], GetParam());
   ASSERT_OK(run_operation(attach_volume(*mirror)));
   ASSERT_OK(run_operation(attach_volume(*owner)));
   simulator->run_for(30s);
   const Duration start_time = simulator->get_elapsed_time();
   ASSERT_OK(write_block(*owner, 0, 1));
   EXPECT_LT(simulator->get_elapsed_time() - start_time, 100ms);
-  const Result<api::ClusterStatus> status = run_operation(cluster->get_status());
-  const auto names_host = testing::Matches(Contains(HasSubstr(owner->name)));
-  expect_at_most("unreported_host_count",
-                 names_host(status->problems()) || names_host(status->warnings()) ? 0 : 1, 0,
-                 ExpectedFailure{.regression_limit = 1});
+  // The write changes the metadata for the last time when its high-water mark is stored.
+  simulator->run_for(100s);
+  const auto has_warning =
+      Contains(HasSubstr("host " + owner->name + " cannot write to its state_directory"));
+  EXPECT_THAT(run_operation(cluster->get_status())->warnings(), has_warning);
+  owner->journals[0] = contents;
+  simulator->run_for(6s);
+  EXPECT_THAT(run_operation(cluster->get_status())->warnings(), Not(has_warning));
 }
 
 }  // namespace
