@@ -14,26 +14,15 @@ constexpr Duration kMaxBackoff = std::chrono::milliseconds(250);
 // Longer than an etcd leader election.
 constexpr Duration kMaxStoreOutage = std::chrono::seconds(3);
 
-constexpr Duration kJournalTimeout = std::chrono::seconds(2);
-
-// Returns whether the journal file of `host` has the volume's current record.
-Future<Result<bool>> journal_on_host(ManagerContext& context, std::uint64_t volume_id,
-                                     std::string host) {
+// Makes the journal file of `host` store the volume's current record, if that host answers.
+Future<Status> journal_on_host(ManagerContext& context, std::uint64_t volume_id, std::string host) {
   const Result<proto::VolumeView> view = co_await context.records.read_view(volume_id);
   CO_RETURN_IF_ERROR(view);
   // The pushed position must show that the record precedes the terms of a rolled-back etcd.
   const Result<MetadataHistory> history = co_await context.store.read_history();
   CO_RETURN_IF_ERROR(history);
-  const bool has_answer = co_await send_view(context, *view, host);
-  const proto::NodeRecord* node = context.cache.find_node(host);
-  if (!has_answer || node == nullptr) {
-    co_return false;
-  }
-  const Endpoint endpoint = get_volume_endpoint(*node, view->volume());
-  const proto::UpdateReplicaRequest request;
-  const auto response =
-      co_await context.call_shard<proto::UpdateReplicaResponse>(endpoint, request, kJournalTimeout);
-  co_return response.is_ok() && response->durable_revision() >= view->volume().revision();
+  co_await notify_host(context, *view, std::move(host));
+  co_return Status();
 }
 
 }  // namespace
@@ -128,11 +117,14 @@ Future<Status> Operation::store_in_journals(Revision revision) {
   if (!status.is_ok() || !needs_replicas || context.replicas.is_durable(revision)) {
     co_return status;
   }
+  // The host acts on the record already, so a restore should keep it. That does not confirm the
+  // command, because no device would show a rollback of the host's state directory with etcd.
   if (!adopting_host.empty() && volume_id) {
-    const Result<bool> is_journaled = co_await journal_on_host(context, *volume_id, adopting_host);
-    CO_RETURN_IF_ERROR(is_journaled);
-    if (*is_journaled) {
-      co_return Status();
+    status = co_await journal_on_host(context, *volume_id, adopting_host);
+    CO_RETURN_IF_ERROR(status);
+    // The replica nodes fetch from the watch, whose stall must not stop a failover.
+    if (context.store.get_history().revision < revision) {
+      context.store.request_reload();
     }
   }
   Future<Status> durable = context.replicas.wait_until_durable(revision);

@@ -88,7 +88,7 @@ class Operation {
   // The creation that the image's record belonged to at first.
   std::optional<std::uint64_t> image_request_id;
   bool needs_replicas = true;  // False for a command that changes no record.
-  // It has adopted the command's only record, so its journal can stand in for the replicas.
+  // It has adopted the command's only record, so its journal should keep that record.
   std::string adopting_host;
   // A restore waits for this storage node, so its replica can stand in for the others.
   std::string undrained_node;

@@ -173,6 +173,12 @@ Future<Result<bool>> try_rotate_volume(Operation& operation, const VolumeRotatio
   // The record changes only after an anchored commit (B5), so no accepted root needs the old key.
   if (!changes.stored_keys().empty() || volume->master_key_id() != rotation.master_key_id) {
     const auto catalog = co_await change_root(operation, volume->id(), changes);
+    if (catalog.get_status().get_code() == ErrorCode::kRefused && is_hidden(*volume)) {
+      co_return make_error(ErrorCode::kRefused,
+                           "it is deleted, but still in use. Run `twinblk volume flatten` for its "
+                           "clones, and remove its images and snapshot exports ({})",
+                           catalog.get_status().get_message());
+    }
     CO_RETURN_IF_ERROR(catalog);
   }
   const Status status =

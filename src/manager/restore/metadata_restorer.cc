@@ -23,6 +23,8 @@ constexpr Duration kMinCollectionTime = 3s;
 constexpr Duration kAttemptInterval = 250ms;
 // Storage nodes send their replicas one at a time.
 constexpr Duration kTransferInterval = 2s;
+// During a restore, a node contacts each manager about once a second, unless that one is revoked.
+constexpr Duration kNodeContactTimeout = 10s;
 
 Result<proto::MetadataSnapshot> parse_backup(std::string_view contents) {
   proto::MetadataSnapshot snapshot;
@@ -123,6 +125,7 @@ MetadataRestorer::Reply<proto::SyncMetadataResponse> MetadataRestorer::sync_meta
                          "peer={} with role={} may not replicate the metadata", peer.name,
                          peer.role);
   }
+  node_contact_time_ = context_.loop.get_time();
   apply_node_revocations(request.body.position(), request.body.revocations());
   Message<proto::SyncMetadataResponse> response;
   if (store_.get_history().generation.state() == Generation::STATE_RESTORING) {
@@ -193,6 +196,7 @@ Future<Result<admin::v1::BackupMetadataResponse>> MetadataRestorer::back_up_meta
 
 Result<Message<proto::RestoreReportResponse>> MetadataRestorer::accept_report(
     const PeerIdentity& peer, Message<proto::RestoreReportRequest> request) {
+  node_contact_time_ = context_.loop.get_time();
   if (!session_ || request.body.position().restore_id() != session_->generation.restore_id()) {
     return make_error(ErrorCode::kUnavailable, "this manager is not running restore_id={:x}",
                       request.body.position().restore_id());
@@ -586,7 +590,8 @@ Future<Result<admin::v1::RestoreMetadataResponse>> MetadataRestorer::restore_met
   if (request.has_bound_generation()) {
     command.bound_generation = request.bound_generation();
   }
-  const TimePoint deadline = loop.get_time() + timeout;
+  const TimePoint start_time = loop.get_time();
+  const TimePoint deadline = start_time + timeout;
   Status status(ErrorCode::kTimeout, "the nodes are reporting");
   while (loop.get_time() + kAttemptInterval < deadline) {
     Result<admin::v1::RestoreMetadataResponse> response = co_await try_restore(command);
@@ -594,6 +599,12 @@ Future<Result<admin::v1::RestoreMetadataResponse>> MetadataRestorer::restore_met
     if (status.is_ok() || status.get_code() == ErrorCode::kFailedPrecondition ||
         status.get_code() == ErrorCode::kCorruption || !check_revocation(command.caller).is_ok()) {
       co_return std::move(response);
+    }
+    if (loop.get_time() > std::max(start_time, node_contact_time_) + kNodeContactTimeout) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "no host or storage node contacts manager {}, so the restore is not "
+                           "complete: {}",
+                           context_.node_name, status);
     }
     co_await loop.sleep_for(kAttemptInterval);
   }

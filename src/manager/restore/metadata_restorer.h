@@ -26,7 +26,8 @@ class MetadataRestorer {
 
   Future<Result<admin::v1::BackupMetadataResponse>> back_up_metadata();
   // A call that is interrupted leaves the metadata refused, and any manager can repeat it.
-  // Concurrent calls, on any managers, complete one restore together.
+  // Concurrent calls, on any managers, complete one restore together. It fails with kUnavailable if
+  // it waits while no node contacts this manager, so that the client uses another one.
   Future<Result<admin::v1::RestoreMetadataResponse>> restore_metadata(
       PeerIdentity caller, admin::v1::RestoreMetadataRequest request, Duration timeout);
 
@@ -90,6 +91,7 @@ class MetadataRestorer {
   Semaphore attempt_limit_{1};
   std::optional<Session> session_;
   std::uint64_t session_count_ = 0;
+  TimePoint node_contact_time_;             // Of the latest request from a host or storage node.
   std::uint64_t confirmed_restore_id_ = 0;  // Zero if no restore was running.
   CoalescedRead restore_confirmation_{[this] { return confirm_restore_id(); }};
 };

@@ -136,6 +136,12 @@ std::set<ShardId> list_silent_shards(const FleetSurvey& survey) {
 Future<Status> verify_visibility(ManagerContext& context, std::set<ShardId> silent_shards,
                                  std::set<ShardId> other_shards) {
   const MetadataCache& cache = context.cache;
+  if (!cache.is_loaded() && context.store.check_state().is_ok()) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "manager {} has not read the metadata since its start; check that etcd "
+                         "runs, and that this manager is not revoked",
+                         context.node_name);
+  }
   // The operator has declared a removed node lost.
   const auto is_removed = [&cache](const ShardId& shard) {
     const proto::NodeRecord* node = cache.find_node(shard.node_name);

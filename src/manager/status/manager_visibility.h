@@ -13,7 +13,8 @@ namespace twinblk {
 // Fails with kUnavailable, naming the evidence, if the silence of `silent_shards` may be caused by
 // this manager's own network: another manager reaches one of them, or this one reaches too little
 // of the cluster. Only the first applies to `other_shards`, whose silence makes nothing critical.
-// It takes up to about 2 s, and no time for empty sets.
+// It also fails until the manager has read the metadata. It takes up to about 2 s, and no time for
+// empty sets.
 Future<Status> verify_visibility(ManagerContext& context, std::set<ShardId> silent_shards,
                                  std::set<ShardId> other_shards = {});
 // Fails with kUnavailable if only another manager reaches a volume's lease holder, or if this one

@@ -3,27 +3,17 @@
 #include <utility>
 
 #include "manager/volumes/root_changes.h"
-#include "manager/volumes/root_leases.h"
 #include "metadata/lease/lease_transitions.h"
 
 namespace twinblk {
 
 Future<Status> commit_size_to_root(Operation& operation, proto::VolumeRecord record) {
-  ManagerContext& context = operation.context;
   if (record.root_commit_number() == 0 || is_unverified(record)) {
     co_return Status();
   }
   // A lease holder refuses a record below its root's size, so no restore may lose the growth.
-  if (context.has_metadata_replicas) {
-    const Revision revision = context.store.get_position().latest_revision();
-    Status status = co_await context.replicas.replicate_revisions();
-    if (!status.is_ok() ||
-        (!context.replicas.is_durable(revision) && !operation.adopting_host.empty())) {
-      co_return status;
-    }
-    status = co_await wait_for_durable_records(operation);
-    CO_RETURN_IF_ERROR(status);
-  }
+  const Status replication = co_await operation.replicate_changes();
+  CO_RETURN_IF_ERROR(replication);
   proto::RootChanges changes;
   changes.set_size_bytes(record.size_bytes());
   const auto catalog = co_await change_root(operation, record.id(), std::move(changes));

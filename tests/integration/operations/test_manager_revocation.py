@@ -4,10 +4,9 @@ import json
 import shutil
 import socket
 import ssl
-import time
 import tomllib
+from functools import partial
 
-from known_bugs import expect_known_bug
 from local_cluster import MIB, LocalCluster, wait_until
 from nbd_client import connect_nbd
 from test_access_control import connect_as, is_closed_within
@@ -90,24 +89,29 @@ def test_revoked_manager_leaves_a_restore_to_another(unstarted_cluster: LocalClu
     wait_until(lambda: not is_accepted_by_etcd(cluster, "manager0", "client_address"), "refusal")
 
 
-def test_manager_that_missed_its_revocation_answers_no_query(
+def test_manager_that_missed_its_revocation_leaves_status_and_restore_to_another(
     unstarted_cluster: LocalCluster
 ) -> None:
     cluster = unstarted_cluster
     cluster.start("--managers", 2)
+    volume = cluster.create_volume(MIB)
     wait_until((cluster.directory / "manager0/state-manager0/revocations.pb").exists,
                "it has a list")
     cluster.kill_nodes(["manager0"])
     revoke_node(cluster, "manager0")
     wait_until(lambda: not is_accepted_by_etcd(cluster, "manager0", "client_address"), "refusal")
+    for name in ("host0", "storage0"):
+        wait_until(partial(has_stored_revocation, cluster, name, "manager0/"), "it is stored")
     cluster.start_node("manager0")
-    healths: set[str] = set()
-    deadline = time.monotonic() + 10
-    while "critical" not in healths and time.monotonic() < deadline:
-        result = cluster.run("status", "--json", expected_exit_code=None)
-        healths.add(json.loads(result.stdout)["health"])
-    with expect_known_bug("uninformed_revoked_manager_answers", is_deterministic=False):
-        assert "critical" not in healths
+    for _ in range(2):
+        status = json.loads(cluster.run("status", "--json", expected_exit_code=None).stdout)
+        assert status["health"] != "critical" and status["is_metadata_available"]
+
+    cluster.kill_nodes(["etcd0"])
+    cluster.erase_data_directory("etcd0")
+    cluster.start_node("etcd0")
+    cluster.run("metadata", "restore")
+    assert volume.get_report()["name"] == volume.name
 
 
 def test_certificate_of_an_etcd_member_can_be_revoked(unstarted_cluster: LocalCluster) -> None:

@@ -63,7 +63,7 @@ class HostBranchRestoreTest : public RestoreTest {
   }
 
   bool is_update_undone(int later_revision_count, int restart_count = 1) {
-    roll_back_after([this] { ASSERT_OK(change_paid_iops(0, 1234)); }, restart_count);
+    roll_back_after([this] { update_without_replicas(0, 1234); }, restart_count);
     EXPECT_TRUE(change_paid_iops(0, 4321).is_ok());
     add_revisions(later_revision_count);
     simulator.run_for(2s);  // The replica nodes fetch them.
@@ -116,7 +116,7 @@ TEST_F(HostBranchRestoreTest, UpdateIsNotUndoneByABranchWithMoreTermsThanAJourna
 
 TEST_F(HostBranchRestoreTest, UpdatesOfDifferentVolumesOnBothBranchesRemain) {
   stop_replica_nodes();
-  ASSERT_OK(change_paid_iops(0, 1234));
+  update_without_replicas(0, 1234);
   add_revisions(50);
   restart_managers(1);
   roll_back_etcd();

@@ -118,9 +118,9 @@ class RestoreFaultTest : public RestoreTest {
 TEST_F(RestoreFaultTest, UpdateThatOnlyTheAttachedHostHasSeenSurvives) {
   simulator.run_for(2s);
   freeze_replicas(true);
-  ASSERT_OK(change_paid_iops(0, 1234));
+  update_without_replicas(0, 1234);
   close_manager_ports(true);
-  ASSERT_OK(change_paid_iops(0, 4321));
+  update_without_replicas(0, 4321);
   replace_etcd(make_empty_etcd(), kAllTypes);
   close_manager_ports(false);
 
@@ -134,7 +134,8 @@ TEST_F(RestoreFaultTest, AbortThatOnlyTheHostsHaveSeenSurvives) {
   ASSERT_OK(run_step("prepare", migration.prepare_destination(kProgressTimeout)));
   simulator.run_for(2s);
   freeze_replicas(true);
-  ASSERT_OK(run_step("abort", migration.settle_migration(kProgressTimeout)));
+  ASSERT_EQ(simulator.run_until_ready(migration.settle_migration(2s)).get_code(),
+            ErrorCode::kTimeout);
   const auto expected_phase = read_record<proto::VolumeRecord>(key).migration().phase();
   ASSERT_NE(expected_phase, proto::Migration::PREPARED);
   replace_etcd(make_empty_etcd(), kAllTypes);
@@ -187,14 +188,14 @@ TEST_F(RestoreFaultTest, CommandThatNoHostKnowsIsConfirmedOnlyByTheReplicas) {
   ASSERT_OK(get_status(show_volume("created")));
 }
 
-TEST_F(RestoreFaultTest, UpdateIsConfirmedWithoutTheReplicasOnceItsHostHasJournaledIt) {
+TEST_F(RestoreFaultTest, UpdateThatOnlyItsHostHasJournaledOutlastsARollback) {
   for (SimulatedNode* node : cluster.list_nodes(NodeType::kStorage)) {
     cluster.crash_node(*node, CrashMode::kProcessKill);
   }
   simulator.run_for(3s);
   close_manager_ports(true);
   take_backups();
-  ASSERT_OK(change_paid_iops(0, 4321));
+  update_without_replicas(0, 4321);
   std::ranges::for_each(kAllTypes, std::bind_front(&RestoreOperator::crash_nodes, this));
   replace_etcd(etcd_snapshot, kAllTypes);
   close_manager_ports(false);
@@ -499,8 +500,9 @@ TEST_F(RestoreFaultTest, MajorityThatMissedChangesOfTheMapProvesNothingWithoutTh
   EXPECT_EQ(response->refused_volumes_size(), 2);
 }
 
-TEST_F(RestoreFaultTest, RollbackOfEtcdAndTheReplicasErasesNoGroupThatMovedSince) {
-  const auto drain_nodes = [this](int first_index) {
+class MovedGroupRollbackTest : public RestoreFaultTest {
+ protected:
+  void drain_three_nodes(int first_index) {
     for (int index = 0; index < 6; ++index) {
       api::UndrainNodeRequest request;
       request.set_name(fmt::format("storage{}", index));
@@ -512,29 +514,77 @@ TEST_F(RestoreFaultTest, RollbackOfEtcdAndTheReplicasErasesNoGroupThatMovedSince
       ASSERT_OK(get_status(call_manager(&Manager::drain_node, request)));
     }
     simulator.run_for(5s);
-  };
-  cluster.add_node(NodeType::kStorage, "rack1");
-  cluster.add_node(NodeType::kStorage, "rack2");
-  simulator.run_for(3s);
-  ASSERT_NO_FATAL_FAILURE(drain_nodes(3));
-  std::map<SimulatedNode*, std::vector<std::string>> old_journals;
-  for (SimulatedNode* node : cluster.list_nodes(NodeType::kStorage)) {
-    old_journals[node] = node->journals;
   }
-  take_backups();
-  ASSERT_NO_FATAL_FAILURE(drain_nodes(0));
-  std::ranges::for_each(kAllTypes, std::bind_front(&RestoreOperator::crash_nodes, this));
-  for (const auto& [node, journals] : old_journals) {
-    node->journals = journals;
+
+  // Moves every group after the backups, and then stops all nodes.
+  void move_groups() {
+    cluster.add_node(NodeType::kStorage, "rack1");
+    cluster.add_node(NodeType::kStorage, "rack2");
+    simulator.run_for(3s);
+    ASSERT_NO_FATAL_FAILURE(drain_three_nodes(3));
+    for (SimulatedNode* node : cluster.list_nodes()) {
+      other_journals[node] = node->journals;
+    }
+    take_backups();
+    ASSERT_NO_FATAL_FAILURE(drain_three_nodes(0));
+    std::ranges::for_each(kAllTypes, std::bind_front(&RestoreOperator::crash_nodes, this));
+  }
+
+  void exchange_journals(NodeType type) {
+    for (SimulatedNode* node : cluster.list_nodes(type)) {
+      std::ranges::swap_ranges(node->journals, other_journals.at(node));
+    }
+  }
+
+  void roll_back_etcd() {
+    replace_etcd(etcd_snapshot, {NodeType::kManager, NodeType::kStorage});
+    start_data_plane();
+  }
+
+  // `types` are the nodes whose state directories are rolled back until the lift.
+  void expect_refusal_and_lift(std::initializer_list<NodeType> types) {
+    ASSERT_NO_FATAL_FAILURE(move_groups());
+    std::ranges::for_each(types, [this](NodeType type) { exchange_journals(type); });
+    roll_back_etcd();
+    const Result<api::RestoreMetadataResponse> refusal = restore_backup();
+    ASSERT_OK(refusal.get_status());
+    ASSERT_EQ(refusal->refused_volumes_size(), 2);
+    simulator.run_for(60s);
+    for (const NodeType type : types) {
+      crash_nodes(type);
+      exchange_journals(type);
+      start_nodes(type);
+    }
+    simulator.run_for(3s);
+    ASSERT_NO_FATAL_FAILURE(expect_complete_restore());
+    ASSERT_OK(change_attachment(0, "host0"));
+    ASSERT_OK(change_attachment(1, "host1"));
+    ASSERT_OK(verify_data());
+  }
+
+  std::map<SimulatedNode*, std::vector<std::string>> other_journals;
+};
+
+TEST_F(MovedGroupRollbackTest, RollbackOfEtcdAndTheReplicasErasesNoGroupThatMovedSince) {
+  ASSERT_NO_FATAL_FAILURE(move_groups());
+  exchange_journals(NodeType::kStorage);
+  for (SimulatedNode* node : cluster.list_nodes(NodeType::kStorage)) {
     erase_drive_positions(*node);
   }
-  replace_etcd(etcd_snapshot, {NodeType::kManager, NodeType::kStorage});
-  start_data_plane();
+  roll_back_etcd();
 
   ASSERT_NO_FATAL_FAILURE(expect_complete_restore());
   cluster.permit_data_errors();  // Until the managers have the inventories.
   simulator.run_for(3s);
   ASSERT_OK(verify_data());
+}
+
+TEST_F(MovedGroupRollbackTest, RefusalByTheDrivePositionsErasesNoGroup) {
+  expect_refusal_and_lift({NodeType::kStorage});
+}
+
+TEST_F(MovedGroupRollbackTest, RefusalByTheDrivePositionsAloneErasesNoGroup) {
+  expect_refusal_and_lift({NodeType::kStorage, NodeType::kHost});
 }
 
 TEST_F(RestoreFaultTest, ManagerOnAnEmptiedEtcdWaitsForTheWitnesses) {

@@ -204,8 +204,12 @@ TEST_F(RestoreTest, LiftServesNothingFromOutdatedDrivesUntilTheCurrentOnesReturn
     current_names.push_back(cluster.add_node(NodeType::kStorage, rack).name);
     simulator.run_for(30s);
   }
-  ASSERT_OK(change_attachment(0, ""));
-  ASSERT_OK(change_attachment(1, ""));
+  // Three of the seven replica nodes run, so the commands take effect but time out.
+  for (const std::unique_ptr<VolumeWorkload>& volume : get_volumes()) {
+    ASSERT_EQ(simulator.run_until_ready(volume->change_attachment("", 3s)).get_code(),
+              ErrorCode::kTimeout);
+    ASSERT_EQ(show_volume(volume->get_name())->attached_host(), "");
+  }
   simulator.run_for(3s);
   cluster.get_metadata_server().set_available(false);
   simulator.run_for(2s);

@@ -58,6 +58,15 @@ class RestoreTest : public testing::Test, public RestoreScenario {
     return show_volume(name)->id();
   }
 
+  // etcd commits it and the volume's host adopts it, but the replicas do not answer.
+  void update_without_replicas(std::size_t index, std::uint64_t paid_iops) {
+    admin::v1::UpdateVolumeRequest request;
+    request.set_name(get_volumes()[index]->get_name());
+    request.set_paid_iops(paid_iops);
+    EXPECT_EQ(call_manager(&Manager::update_volume, request, 2s).get_status().get_code(),
+              ErrorCode::kTimeout);
+  }
+
   // No stopped storage node remembers it.
   void attach_without_replicas(std::size_t index, const std::string& host) {
     run_with_temporary_replicas([&] { ASSERT_OK(change_attachment(index, host)); });

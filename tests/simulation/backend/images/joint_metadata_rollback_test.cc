@@ -153,7 +153,8 @@ TEST_F(JointMetadataRollbackTest, GrownVolumeIsRefusedUntilItHasItsSizeAgain) {
   }
   auto growth = make_request<admin::v1::UpdateVolumeRequest>("source");
   growth.set_size_bytes(32 * kMiB);
-  require_success(run_command(&Manager::update_volume, growth).get_status());
+  ASSERT_EQ(get_status(run_command(&Manager::update_volume, growth)).get_code(),
+            ErrorCode::kTimeout);
   restart_managers();
   for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
     cluster->start_node(*node);
@@ -209,13 +210,13 @@ TEST_F(JointMetadataRollbackTest, RefusalOutlastsTheDrivesThatShowedIt) {
   EXPECT_EQ(restore_backup(), 1);
 }
 
-TEST_F(JointMetadataRollbackTest, CommandThatOnlyItsHostConfirmedReachesTheDrivesLater) {
+TEST_F(JointMetadataRollbackTest, CommandThatTimedOutReachesTheDrivesLater) {
   start_cluster();
   copy_metadata();
   for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
     cluster->crash_node(*node, CrashMode::kProcessKill);
   }
-  ASSERT_OK(update_rate(2000));
+  ASSERT_EQ(update_rate(2000, 5s).get_code(), ErrorCode::kTimeout);
   for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
     cluster->start_node(*node);
   }
@@ -225,13 +226,31 @@ TEST_F(JointMetadataRollbackTest, CommandThatOnlyItsHostConfirmedReachesTheDrive
 }
 
 // No drive can learn of the commands, and the host's log has no position.
-TEST_F(JointMetadataRollbackTest, CommandsDuringAnOutageOfTheStorageNodesAreKept) {
+TEST_F(JointMetadataRollbackTest, CommandsDuringAnOutageOfTheStorageNodesAreNotConfirmed) {
   start_cluster();
   copy_metadata();
   for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
     cluster->crash_node(*node, CrashMode::kProcessKill);
   }
+  EXPECT_EQ(update_rate(2000).get_code(), ErrorCode::kTimeout);
+  EXPECT_FALSE(
+      run_command(&Manager::detach_volume, make_request<admin::v1::DetachVolumeRequest>("source"))
+          .is_ok());
+}
+
+TEST_F(JointMetadataRollbackTest, CommandWhileNoDriveIsWritableIsKept) {
+  start_cluster();
+  copy_metadata();
+  for (SimulatedDevice* drive : list_drives()) {
+    drive->get_options().write_error_probability = 1;
+  }
   ASSERT_OK(update_rate(2000));
+  for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+    cluster->crash_node(*node, CrashMode::kPowerLoss);
+  }
+  for (SimulatedDevice* drive : list_drives()) {
+    drive->get_options().write_error_probability = 0;
+  }
   roll_back_metadata();
   const std::uint64_t paid_iops =
       is_restore_needed() ? 2000 : apply_command(&Manager::show_volume, "source").paid_iops();

@@ -3,6 +3,7 @@
 #include "backend/root/root_client.h"
 #include "backend/volume/format/map_format.h"
 #include "journal_loss_fixture.h"
+#include "manager/keys/master_keys.h"
 #include "manager/placement/table_store.h"
 #include "support/checkers/targets/target_check.h"
 
@@ -477,6 +478,35 @@ TEST_F(LostMetadataSalvageTest, CopyHasTheCodedStripesOfADestroyedRoot) {
     EXPECT_EQ(read_blocks("copy", {index * 256, kStripeBlockCount}), 2);
   }
   EXPECT_EQ(read_blocks("copy", {3000, 1}), 3);
+}
+
+TEST_F(LostMetadataSalvageTest, KeyRotationCoversADeletedVolumeWithALostMapAndAClone) {
+  start_cluster({0, 64}, kMiB);
+  create_snapshot("source@old");
+  attach_new_clone("clone", "source@old");
+  write_checkpoint();
+  write_blocks("source", {11, 1}, 3);
+  apply_command(&Manager::destage_volume, "source");
+  ASSERT_NO_FATAL_FAILURE(corrupt_last_commit_record());
+  restart_owner();
+  simulator.run_for(20s);
+  delete_volume("source");
+  const std::uint64_t old_key_id = options.key_source->key_set.active_id;
+  admin::v1::RotateMasterKeyRequest request;
+  request.set_master_key_id(format_master_key_id(options.key_source->add_key()));
+  const auto rotation = run_command(&Manager::rotate_master_key, request);
+  ASSERT_OK(rotation.get_status());
+  EXPECT_THAT(rotation->problems(), testing::Each(HasSubstr("twinblk volume flatten")));
+  expect_at_most("problem_count", rotation->problems_size(), 0,
+                 ExpectedFailure{.regression_limit = 1});
+
+  apply_command(&Manager::flatten_volume, "clone");
+  simulator.run_for(30s);
+  EXPECT_THAT(run_command(&Manager::rotate_master_key, request)->problems(), testing::IsEmpty());
+  options.key_source->key_set.keys.erase(old_key_id);
+  restart_managers();
+  attach_volume("clone", "host2");
+  EXPECT_EQ(read_blocks("clone", {0, 64}), 1);
 }
 
 TEST_F(LostMetadataSalvageTest, CloneOfALostCheckpointIsSalvagedAndFlattened) {

@@ -224,17 +224,25 @@ TEST_F(RefusalLimitsTest, SalvagedCopyHasTheGrowthAfterTheLastCommit) {
   EXPECT_EQ(salvage_source().size_bytes(), 64 * kMiB);
 }
 
-TEST_F(RefusalLimitsTest, SalvagedCopyHasTheGrowthThatOnlyItsHostConfirmed) {
+TEST_F(RefusalLimitsTest, SalvagedCopyHasTheGrowthDuringAnOutageOfTheStorageNodes) {
   start_cluster();
   apply_command(&Manager::destage_volume, "source");
   take_backup();
   for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
     cluster->crash_node(*node, CrashMode::kProcessKill);
   }
-  grow_source();
+  auto request = make_request<api::UpdateVolumeRequest>("source");
+  request.set_size_bytes(64 * kMiB);
+  Future<Result<api::Volume>> growth =
+      cluster->call_manager(&Manager::update_volume, request, kTimeout);
+  simulator.run_for(10s);
+  EXPECT_FALSE(growth.is_ready());
+  for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+    cluster->start_node(*node);
+  }
+  ASSERT_OK(get_status(simulator.run_until_ready(std::move(growth))));
   ASSERT_NO_FATAL_FAILURE(refuse_volumes());
-  expect_at_least("size_mib", static_cast<double>(salvage_source().size_bytes()) / kMiB, 64,
-                  ExpectedFailure{.regression_limit = 16});
+  EXPECT_EQ(salvage_source().size_bytes(), 64 * kMiB);
 }
 
 TEST_F(RefusalLimitsTest, SalvagedCopyHasTheGrowthOfADetachedVolume) {
