@@ -37,17 +37,24 @@ new mirrors do not wait. A cluster whose etcd and state directories are returned
 
 `drive drain`, `undrain` and `remove` were confirmed without a write quorum. They now wait for one.
 
+## Third fix: no host confirms a command
+
+While the replica nodes were down, the journal of the volume's host stood in for them, and no device learned of the command. Now an update, attachment, detachment or abort
+waits for the write quorum like every other command. The host still journals the record at once, so a restore keeps what it has acted on.
+
+An earlier trial was dropped because eight tests used that confirmation. Seven only needed the command to take effect. The eighth showed a real stall: the replica nodes fetch from the
+manager's watch, so a stalled watch delayed a detachment. Such a command now replaces that watch, as a new fragment does.
+
+**Rejected on paper:** a position in the host's log. It changes the log's format, and the loss of that one state directory with etcd would refuse every volume.
+
+**Cost.** Without the quorum those commands take effect but time out. A new attachment could not serve without it before either.
+
 ## What remains
 
-A command that only its host has confirmed, because the replica nodes are down, reaches the drives when they return, if that manager still runs or another
-command follows. A joint rollback before that goes undetected. The host's log would need the position too, which is a change of its format; it was not built.
-The same holds for a command during which every drive of the replica nodes has failed or lacks space.
-
-**Tried and not kept:** no host confirms a command. That removes the case, but every update, attachment and abort then times out while the replica quorum is down,
-although it takes effect. Eight earlier simulation tests require that confirmation, among them `UpdateIsConfirmedWithoutTheReplicasOnceItsHostHasJournaledIt`, and the
-tests on real processes were not run with it. It remains a possible fix at that cost.
+A command during which every drive of the replica nodes has failed or lacks space reaches no device. It cannot wait, since it may be the deletion that frees the space, or the removal of
+those drives. A repeated `node undrain` that only its own node has stored reaches the drives later.
 
 ## Tests
 
-`JointMetadataRollbackTest`. `CommandsDuringAnOutageOfTheStorageNodesAreKept` is the expected failure. Tests of the merge that roll the replicas back on
+`JointMetadataRollbackTest`. `CommandsDuringAnOutageOfTheStorageNodesAreNotConfirmed` shows the third fix, and `CommandWhileNoDriveIsWritableIsKept` is the expected failure. Tests of the merge that roll the replicas back on
 purpose now erase the drives' positions too, as on the drives of an earlier release.

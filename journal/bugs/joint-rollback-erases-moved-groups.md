@@ -15,5 +15,6 @@ rollback. After a discarded branch, a restore checks the map against the devices
 
 ## Test
 
-`RestoreFaultTest.RollbackOfEtcdAndTheReplicasErasesNoGroupThatMovedSince`.
-The test fails without either part of the fix.
+`MovedGroupRollbackTest.RollbackOfEtcdAndTheReplicasErasesNoGroupThatMovedSince`.
+The test fails without either part of the fix. It erases the drives' positions, as on drives of an earlier release.
+`RefusalByTheDrivePositions*` keep them, stay refused for a minute, and verify the data after the lift. They found no bug.

@@ -26,9 +26,11 @@ member of 4020294 ignores the list, and nothing shows a member's release (`revok
 **Cost.** One read of etcd every 2 s for each member, and one poll of each manager, instead of any one, every 3 s for each node. A revocation interrupts every
 connection to etcd once.
 
-**Open**, found by an independent tester (a model) with `uninformed_revoked_manager_answers.py`. A manager that was down during its revocation cannot learn of
-it, since etcd and the nodes refuse it. If it returns and a `client.toml` still lists it, it reports the health `critical`, and takes every restore after a loss of
-etcd (`test_manager_that_missed_its_revocation_answers_no_query`, an expected failure). A node would have to tell it why it closes the connection. No fix was coded.
+**A manager that was down during its revocation**, found by an independent tester (a model) with `uninformed_revoked_manager_answers.py`, cannot learn of it, since etcd and the
+nodes refuse it. While a `client.toml` listed it first, it reported the health `critical`, and took every restore after a loss of etcd. A manager that has not read the metadata
+since its start now marks its status as a partial view, so the client asks the others. A restore fails with `kUnavailable` once no node has contacted its manager for 10 s, so the client
+repeats it on the next. Neither needs to know of the revocation, and both cover a manager that is cut off. `test_manager_that_missed_its_revocation_*` was an expected failure.
+The cost is those 10 s, and `cluster start` of such a manager waits until its timeout.
 
 **Remains.** etcd checks no list when it connects to a peer, so a member that still runs at its address stays a member until it is replaced. Whoever has such a
 certificate can rewrite the metadata until the list is applied.

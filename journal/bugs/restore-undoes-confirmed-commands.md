@@ -38,5 +38,5 @@ A majority would have stopped commands with one rack of a small cluster. [All qu
 intersect](disjoint-write-quorums.md), and all keepers outside one rack suffice if a restore's majority must span two racks.
 
 `CommandThatNoHostKnowsIsConfirmedOnlyByTheReplicas` replaces the expected failure.
-`UpdateIsConfirmedWithoutTheReplicasOnceItsHostHasJournaledIt` and
-`RackWithMostKeepersNeitherStopsCommandsNorProvesARestore` cover the two exceptions.
+`RackWithMostKeepersNeitherStopsCommandsNorProvesARestore` covers the loss of a rack. The exception for hosts
+was [removed later](joint-metadata-rollback.md).

@@ -18,9 +18,10 @@ is larger than its record refuses the volume. `RefusalLimitsTest.SalvagedCopyHas
 
 **Cost.** A growth waits for a host and the root's drives, and a detached volume gets a root lease for it.
 
-**What remains.** While the metadata replicas are down, the volume's host confirms a growth alone, and the root gets it with the next destage. A copy lacks it
-if that host's state directory is lost with etcd and the replicas before any write. A lease holder of release 4020294 ignores the size.
-`SalvagedCopyHasTheGrowthThatOnlyItsHostConfirmed` is the expected failure.
+A growth that only the volume's host had confirmed, while the metadata replicas were down, still missed the root. [No host confirms a command](joint-metadata-rollback.md) any more,
+so it waits for them. `SalvagedCopyHasTheGrowthDuringAnOutageOfTheStorageNodes` replaces the expected failure.
+
+**What remains.** A lease holder of release 4020294 ignores the size.
 
 **Test.** `JournalLossTest.SalvageIncludesTheBlocksBeyondTheSizeInTheBackup`. The legacy layer's part has no test, since
 no archived volume grew after its backup.

@@ -58,7 +58,7 @@ An earlier series of `full-host` with 816e01f had waits of 45 to 342 s, and a p9
 | A planned stop has no fixed limit while its seals make progress | [planned-stop-misses-seal](../bugs/planned-stop-misses-seal.md) |
 | After both hosts crash, a volume with dirty data waits for its storage nodes | [joint-log-rollback](../bugs/joint-log-rollback.md) |
 | Reads of a tail with one copy wait until a second host or the backend has it | [lost-pending-tail-needs-operator](../bugs/lost-pending-tail-needs-operator.md) |
-| Without a write quorum of metadata replicas, a command that no host confirms times out | [restore-undoes-confirmed-commands](../bugs/restore-undoes-confirmed-commands.md) |
+| Without a write quorum of metadata replicas, every command takes effect but times out | [restore-undoes-confirmed-commands](../bugs/restore-undoes-confirmed-commands.md) |
 | With a small dirty budget on a saturated backend, writes above the paid rate are delayed before half of the budget | [k14-small-budget-storage-failure](../bugs/k14-small-budget-storage-failure.md) |
 | `node remove` of a stopped storage node can need `--accept-rollback-risk` | [drain-ignores-retained-copy](../bugs/drain-ignores-retained-copy.md) |
 | A read stays at a storage node for 10 s or more while that node completes other reads | [read-retry-livelock](../bugs/read-retry-livelock.md) |

@@ -451,11 +451,13 @@ void Converter::add_replica_problems(RedundancyReport& report) const {
     min_count = std::min(min_count, count);
   }
   if (min_count < kReplicaCount) {
-    add_problem(report, min_count == 0 ? RedundancyLevel::kCritical : RedundancyLevel::kDegraded,
-                fmt::format("some unconverted chunks have replica_count={} on the running storage "
-                            "nodes; start the others with their original devices. Blocks that "
-                            "release 0.1.0 wrote wait for that, or for `twinblk node remove`",
-                            min_count));
+    add_problem(
+        report, min_count == 0 ? RedundancyLevel::kCritical : RedundancyLevel::kDegraded,
+        fmt::format("some unconverted chunks have replica_count={} on the running storage "
+                    "nodes; start the others with their original devices. Blocks that "
+                    "release 0.1.0 wrote wait for that, or, if a node is lost, for `twinblk "
+                    "node remove NAME --accept-rollback-risk`",
+                    min_count));
   }
 }
 

@@ -210,7 +210,10 @@ Future<Result<DrainProgress>> measure_storage_drain(AdminServices& services, std
   stripe::GroupController& placement = services.placement;
   DrainProgress progress;
   if (services.context.converter->needs_node(name) && !is_removed) {
-    progress.add_wait_reasons("it holds chunks until the conversion to stripes ends");
+    progress.add_wait_reasons(fmt::format(
+        "it holds chunks until the conversion to stripes ends, which may need it to run. If it is "
+        "lost, run `twinblk node remove {} --accept-rollback-risk`",
+        name));
   }
   // No later change of the table adds a group to the node, since it compares the nodes' flags.
   const Status status = co_await placement.read_current_table();

@@ -5,6 +5,7 @@
 #include <set>
 #include <utility>
 
+#include "manager/snapshots/snapshot_records.h"
 #include "manager/status/fleet_survey.h"
 
 namespace twinblk {
@@ -14,18 +15,36 @@ constexpr Duration kMinSurveyInterval = std::chrono::milliseconds(200);
 // A larger cluster fills more slowly.
 constexpr Duration kSurveyDelayPerShard = std::chrono::milliseconds(20);
 
+// A host cannot withhold more space than its volume and each undestaged snapshot can have.
+std::uint64_t limit_dirty_bytes(const ManagerContext& context, const proto::VolumeRecord& record,
+                                std::uint64_t dirty_bytes) {
+  std::uint64_t max_bytes = record.size_bytes();
+  if (dirty_bytes > max_bytes) {
+    for (const auto& snapshot :
+         list_cached_records<proto::SnapshotRecord>(context, make_snapshot_key(record.id(), ""))) {
+      max_bytes += snapshot.sequence() > record.trim_sequence() ? record.size_bytes() : 0;
+    }
+  }
+  return std::min(dirty_bytes, max_bytes);
+}
+
 }  // namespace
 
-std::uint64_t WaitingDataMonitor::estimate_waiting_bytes(bool is_space_scarce) {
-  if (is_space_scarce && !survey_.is_pending()) {
+std::optional<std::uint64_t> WaitingDataMonitor::estimate_waiting_bytes(bool is_space_scarce) {
+  // The reports are kept, since a host may be down when the space is next scarce.
+  if (!is_space_scarce) {
+    return 0;
+  }
+  if (!survey_.is_pending()) {
     survey_ = survey_hosts();
   }
-  // The reports are kept, since a host may be down when the space is next scarce.
+  // What a volume destages before the next survey needs no reserve.
   std::uint64_t waiting_bytes = 0;
   for (const auto& [volume_id, volume] : volumes_) {
-    waiting_bytes += is_space_scarce && !volume.is_destaging ? volume.dirty_bytes : 0;
+    waiting_bytes +=
+        volume.dirty_bytes - std::min(volume.dirty_bytes, volume.recent_destaged_bytes);
   }
-  return waiting_bytes;
+  return has_survey_result_ ? std::optional(waiting_bytes) : std::nullopt;
 }
 
 Future<> WaitingDataMonitor::survey_hosts() {
@@ -41,21 +60,25 @@ Future<> WaitingDataMonitor::survey_hosts() {
     return record == nullptr || record->fragments().empty();
   });
   for (auto& [volume_id, volume] : volumes_) {
-    volume.is_destaging = false;
+    volume.recent_destaged_bytes = 0;
   }
   for (const auto& [shard, host_report] : survey) {
     for (int index = 0; host_report.is_ok() && index < host_report->volumes_size(); ++index) {
       const proto::VolumeReport& report = host_report->volumes(index);
       const proto::VolumeRecord* record = context_.cache.find_volume(report.volume_id());
-      if (record != nullptr && record->lease().host() == shard.node_name) {
+      // A holder reports no dirty data until it has recovered the log.
+      if (record != nullptr && record->lease().host() == shard.node_name &&
+          (report.is_serving() || report.dirty_bytes() > 0)) {
         const auto [entry, is_new] = volumes_.try_emplace(report.volume_id());
-        // A host cannot withhold more space than its volume has.
-        entry->second = {std::min(report.dirty_bytes(), record->size_bytes()),
-                         report.destaged_bytes(),
-                         is_new || report.destaged_bytes() != entry->second.destaged_bytes};
+        const std::uint64_t previous_bytes =
+            is_new ? report.destaged_bytes()
+                   : std::min(entry->second.destaged_bytes, report.destaged_bytes());
+        entry->second = {limit_dirty_bytes(context_, *record, report.dirty_bytes()),
+                         report.destaged_bytes(), report.destaged_bytes() - previous_bytes};
       }
     }
   }
+  has_survey_result_ = true;
   const Duration delay = std::max(kMinSurveyInterval, kSurveyDelayPerShard * std::ssize(survey));
   survey.clear();
   co_await context_.loop.sleep_for(delay);

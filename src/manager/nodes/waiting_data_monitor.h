@@ -2,33 +2,36 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 
 #include "manager/context.h"
 
 namespace twinblk {
 
-// Finds the dirty data that hosts have admitted and are not destaging, so that the other volumes
+// Finds the dirty data that hosts have admitted and have yet to destage, so that the other volumes
 // leave space for it (B8). A host that does not answer counts with its last report.
 class WaitingDataMonitor {
  public:
   // `context` outlives it.
   explicit WaitingDataMonitor(ManagerContext& context) : context_(context) {}
 
-  // Returns the result of the latest survey. It asks the hosts only while `is_space_scarce`.
-  std::uint64_t estimate_waiting_bytes(bool is_space_scarce);
+  // Returns the result of the latest survey, or nothing before the first. It asks the hosts only
+  // while `is_space_scarce`, and otherwise returns zero.
+  std::optional<std::uint64_t> estimate_waiting_bytes(bool is_space_scarce);
 
  private:
   struct DirtyVolume {
     std::uint64_t dirty_bytes = 0;
     std::uint64_t destaged_bytes = 0;
-    bool is_destaging = true;  // Between the latest two surveys.
+    std::uint64_t recent_destaged_bytes = 0;  // Between the latest two surveys.
   };
 
   Future<> survey_hosts();
 
   ManagerContext& context_;
   std::map<std::uint64_t, DirtyVolume> volumes_;  // By volume id.
-  Future<> survey_;                               // It includes the delay before the next one.
+  bool has_survey_result_ = false;
+  Future<> survey_;  // It includes the delay before the next one.
 };
 
 }  // namespace twinblk

@@ -279,10 +279,20 @@ Future<Result<bool>> ControlLoop::run_round() {
   TableChanges changes{.usual_code = choose_usual_code(view)};
   if (loop_.get_time() >= next_space_time_) {
     next_space_time_ = loop_.get_time() + kSpaceDelayPerDrive * std::ssize(view.get_drives());
-    const std::uint64_t waiting_bytes =
+    const bool had_space = space_.get_space().has_value();
+    if (!had_space) {
+      space_.update_space(table, view, inventory.host_count, inventory.volume_count);
+    }
+    const std::optional<std::uint64_t> waiting_bytes =
         options_.estimate_waiting_bytes ? options_.estimate_waiting_bytes(space_.is_space_scarce())
                                         : 0;
-    space_.update_space(table, view, inventory.host_count, inventory.volume_count, waiting_bytes);
+    if (had_space || waiting_bytes) {
+      space_.update_space(table, view, inventory.host_count, inventory.volume_count,
+                          waiting_bytes.value_or(0));
+    } else {
+      // The first shares of a nearly full cluster would give away the space of that data.
+      space_.forget_space();
+    }
   }
   CO_RETURN_IF_ERROR(store_.check_revision(revision));
   add_drive_changes(table, view, changes);

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <optional>
 
 #include "base/types.h"
 
@@ -18,9 +19,9 @@ struct ControllerOptions {
   // The unit groups of the usual code that a drive is in, and so the drives that its rebuild writes
   // to. A small cluster has fewer.
   std::uint32_t groups_per_drive = 48;
-  // Returns the dirty data that hosts have admitted and are not destaging. It need only be known
-  // while `is_space_scarce`.
-  std::function<std::uint64_t(bool is_space_scarce)> estimate_waiting_bytes;
+  // Returns the dirty data that hosts have admitted and have yet to destage, or nothing if that is
+  // still unknown. It need only be known while `is_space_scarce`.
+  std::function<std::optional<std::uint64_t>(bool is_space_scarce)> estimate_waiting_bytes;
 };
 
 }  // namespace twinblk::stripe

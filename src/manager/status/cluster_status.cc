@@ -202,7 +202,8 @@ void add_volumes(const MetadataCache& cache, const FleetSurvey& survey, const St
 void add_backend_problems(const MetadataCache& cache, const FleetSurvey& survey,
                           const RedundancyReport& backend, const Status& visibility,
                           std::vector<Problem>& problems) {
-  if (!visibility.is_ok() && !list_silent_storage_shards(cache, survey).empty()) {
+  if (!visibility.is_ok() &&
+      (!cache.is_loaded() || !list_silent_storage_shards(cache, survey).empty())) {
     problems.push_back({.description = "the redundancy of the backend is unknown"});
     return;
   }

@@ -11,6 +11,7 @@ from local_cluster import MIB, LocalCluster, wait_until
 from nbd_client import connect_nbd
 from test_access_control import connect_as, is_closed_within
 from test_ended_access import has_stored_revocation
+from upgraded_cluster import NodeProcesses
 
 
 def connect_to_etcd(cluster: LocalCluster, client: str, address_key: str) -> ssl.SSLSocket:
@@ -30,6 +31,13 @@ def is_accepted_by_etcd(cluster: LocalCluster, client: str, address_key: str) ->
             return not is_closed_within(connection, 1)
     except OSError:
         return False
+
+
+def is_first_manager_listening(cluster: LocalCluster) -> bool:
+    config = tomllib.loads((cluster.directory / "client.toml").read_text())
+    host, port = config["managers"][0]["address"].split(":")
+    with socket.socket() as connection:
+        return connection.connect_ex((host, int(port))) == 0
 
 
 def revoke_node(cluster: LocalCluster, name: str, expected_exit_code: int = 0) -> str:
@@ -102,16 +110,18 @@ def test_manager_that_missed_its_revocation_leaves_status_and_restore_to_another
     wait_until(lambda: not is_accepted_by_etcd(cluster, "manager0", "client_address"), "refusal")
     for name in ("host0", "storage0"):
         wait_until(partial(has_stored_revocation, cluster, name, "manager0/"), "it is stored")
-    cluster.start_node("manager0")
-    for _ in range(2):
+    with NodeProcesses(cluster) as processes:
+        processes.start_node("manager0")
+        wait_until(lambda: is_first_manager_listening(cluster), "it listens")
         status = json.loads(cluster.run("status", "--json", expected_exit_code=None).stdout)
-        assert status["health"] != "critical" and status["is_metadata_available"]
+        assert status["health"] == "degraded"
+        assert "manager0" in [node["name"] for node in status["nodes"] if node["state"] == "down"]
 
-    cluster.kill_nodes(["etcd0"])
-    cluster.erase_data_directory("etcd0")
-    cluster.start_node("etcd0")
-    cluster.run("metadata", "restore")
-    assert volume.get_report()["name"] == volume.name
+        cluster.kill_nodes(["etcd0"])
+        cluster.erase_data_directory("etcd0")
+        cluster.start_node("etcd0")
+        cluster.run("metadata", "restore")
+        assert volume.get_report()["name"] == volume.name
 
 
 def test_certificate_of_an_etcd_member_can_be_revoked(unstarted_cluster: LocalCluster) -> None:

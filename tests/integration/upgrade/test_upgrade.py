@@ -142,6 +142,17 @@ def test_drive_with_unconverted_chunks_is_not_released(upgraded: UpgradedCluster
                 "drive", action, drive["node"], drive["id"], expected_exit_code=None)
             assert result.returncode != 0
             assert "holds chunks until the conversion" in result.stderr
+        wait_until(
+            lambda: not any("conversion" in problem
+                            for problem in cluster.run_json("status")["problems"]),
+            "the chunks are frozen",
+        )
+        processes.kill_node("storage2")
+        wait_until(
+            lambda: "if a node is lost, for `twinblk node remove NAME --accept-rollback-risk`"
+            in cluster.run("status", expected_exit_code=None).stdout,
+            "the status names the command that ends the wait for a lost node",
+        )
 
 
 @pytest.mark.parametrize("upgraded", ["200f777"], indirect=True)

@@ -346,11 +346,26 @@ TEST_F(FullBackendTest, VolumeWithHeldWritesCanBeDeleted) {
 
 class WaitingDataTest : public testing::Test {
  protected:
+  explicit WaitingDataTest(std::size_t rack_count = 3)
+      : scenario(get_test_seed(), make_options(rack_count)) {}
+
   static void SetUpTestSuite() { spdlog::set_level(spdlog::level::off); }
+
+  static ClusterOptions make_options(std::size_t rack_count) {
+    ClusterOptions options{.storage_count = rack_count,
+                           .manager_count = 1,
+                           .cache_size_bytes = 128 * kMiB,
+                           .storage_size_bytes = 128 * kMiB,
+                           .destage_delay = 200ms};
+    options.storage_rack_count = rack_count;
+    return options;
+  }
 
   // Writes 10 MiB a second to new blocks.
   void write_for(LoadedVolume& volume, Duration duration) {
-    volume.choose_offset = [offset = std::uint64_t{0}]() mutable { return offset += 256 * kKiB; };
+    volume.choose_offset = [offset = std::uint64_t{0}, size_bytes = volume.size_bytes]() mutable {
+      return (offset += 256 * kKiB) % size_bytes;
+    };
     volume.load = {.request_bytes = 256 * kKiB,
                    .write_fraction = 1,
                    .queue_depth = 1,
@@ -366,12 +381,7 @@ class WaitingDataTest : public testing::Test {
     return static_cast<double>(status->dirty_bytes()) / kMiB;
   }
 
-  LoadScenario scenario{get_test_seed(),
-                        {.storage_count = 3,
-                         .manager_count = 1,
-                         .cache_size_bytes = 128 * kMiB,
-                         .storage_size_bytes = 128 * kMiB,
-                         .destage_delay = 200ms}};
+  LoadScenario scenario;
   SimulatedCluster& cluster = scenario.get_cluster();
   LoadedVolume& waiting = scenario.add_volume("host0", kGiB, 1000, /*fill_bytes=*/0);
   LoadedVolume& filler = scenario.add_volume("host1", kGiB, 1000, /*fill_bytes=*/0);
@@ -381,6 +391,49 @@ TEST_F(WaitingDataTest, OtherVolumesLeaveSpaceForAHostThatCannotDestage) {
   cluster.set_units_reachable(cluster.get_node("host0"), false);
   write_for(waiting, 1s);
   ASSERT_GT(waiting.completions.size(), 30U);
+  write_for(filler, 20s);
+  cluster.set_units_reachable(cluster.get_node("host0"), true);
+  EXPECT_EQ(measure_undestaged_mib(), 0);
+}
+
+TEST_F(WaitingDataTest, RestartedManagerKeepsTheSpaceOfAHostThatCannotDestage) {
+  cluster.set_units_reachable(cluster.get_node("host0"), false);
+  write_for(waiting, 1s);
+  write_for(filler, 20s);
+  filler.load = {.request_bytes = 256 * kKiB, .write_fraction = 1, .queue_depth = 16};
+  for (int count = 0; count < 3; ++count) {
+    cluster.crash_node(cluster.get_node("manager0"), CrashMode::kProcessKill);
+    cluster.start_node(cluster.get_node("manager0"));
+    scenario.run_for(5s);
+  }
+  cluster.set_units_reachable(cluster.get_node("host0"), true);
+  EXPECT_EQ(measure_undestaged_mib(), 0);
+}
+
+TEST_F(WaitingDataTest, OtherVolumesLeaveSpaceForAHostThatWaitsToRecoverItsLog) {
+  SimulatedNode& host = cluster.get_node("host0");
+  cluster.set_units_reachable(host, false);
+  write_for(waiting, 1s);
+  write_for(filler, 20s);
+  cluster.crash_node(host, CrashMode::kProcessKill);
+  cluster.start_node(host);
+  cluster.set_units_reachable(host, false);
+  filler.load = {.request_bytes = 256 * kKiB, .write_fraction = 1, .queue_depth = 1};
+  scenario.run_for(10s);
+  cluster.set_units_reachable(host, true);
+  EXPECT_EQ(measure_undestaged_mib(), 0);
+}
+
+TEST_F(WaitingDataTest, OtherVolumesLeaveSpaceForUndestagedSnapshots) {
+  LoadedVolume& small = scenario.add_volume("host0", 2 * kMiB, 1000, /*fill_bytes=*/0);
+  cluster.set_units_reachable(cluster.get_node("host0"), false);
+  for (int index = 0; index < 6; ++index) {
+    write_for(small, 200ms);
+    admin::v1::CreateSnapshotsRequest request;
+    request.add_names(fmt::format("{}@s{}", small.name, index));
+    ASSERT_OK(get_status(scenario.get_simulator().run_until_ready(
+        cluster.call_manager(&Manager::create_snapshots, request, 10s))));
+  }
   write_for(filler, 20s);
   cluster.set_units_reachable(cluster.get_node("host0"), true);
   EXPECT_EQ(measure_undestaged_mib(), 0);
@@ -396,6 +449,22 @@ TEST_F(WaitingDataTest, IdleHostAdmitsOnlyWhatFitsWhileNoManagerRuns) {
   cluster.start_node(cluster.get_node("manager0"));
   expect_at_most("undestaged_mib", measure_undestaged_mib(), 0,
                  ExpectedFailure{.regression_limit = 9});
+}
+
+class WaitingDataRebuildTest : public WaitingDataTest {
+ protected:
+  WaitingDataRebuildTest() : WaitingDataTest(/*rack_count=*/4) {}
+};
+
+TEST_F(WaitingDataRebuildTest, RebuildOfARackLeavesSpaceForAHostThatCannotDestage) {
+  cluster.set_units_reachable(cluster.get_node("host0"), false);
+  write_for(waiting, 2s);
+  write_for(filler, 20s);
+  cluster.crash_node(cluster.get_node("storage3"), CrashMode::kPowerLoss);
+  scenario.run_for(30s);
+  cluster.set_units_reachable(cluster.get_node("host0"), true);
+  expect_at_most("undestaged_mib", measure_undestaged_mib(), 0,
+                 ExpectedFailure{.regression_limit = 6});
 }
 
 class FullBackendFaultTest : public testing::TestWithParam<std::uint64_t> {};

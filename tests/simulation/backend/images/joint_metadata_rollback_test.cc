@@ -241,14 +241,18 @@ TEST_F(JointMetadataRollbackTest, CommandsDuringAnOutageOfTheStorageNodesAreNotC
 TEST_F(JointMetadataRollbackTest, CommandWhileNoDriveIsWritableIsKept) {
   start_cluster();
   copy_metadata();
+  std::map<SimulatedDevice*, SimulatedDevice::Snapshot> contents;
   for (SimulatedDevice* drive : list_drives()) {
+    contents[drive] = drive->take_snapshot();
     drive->get_options().write_error_probability = 1;
   }
   ASSERT_OK(update_rate(2000));
   for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
     cluster->crash_node(*node, CrashMode::kPowerLoss);
   }
-  for (SimulatedDevice* drive : list_drives()) {
+  // A simulated write that fails may still take effect.
+  for (auto& [drive, snapshot] : contents) {
+    drive->restore_snapshot(std::move(snapshot));
     drive->get_options().write_error_probability = 0;
   }
   roll_back_metadata();

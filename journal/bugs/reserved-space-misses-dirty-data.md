@@ -1,0 +1,19 @@
+# The space reserved for waiting dirty data was given away
+
+**Found by** an independent tester (a model; part: core), with `reserved_space_misses_dirty_data` and `rack_rebuild_takes_reserved_space`.
+
+**Symptom.** Another volume filled the cluster, and acknowledged dirty data then did not fit, in spite of [the reserve](waiting-dirty-data-does-not-fit.md).
+
+| Case | Cause | Fix |
+|---|---|---|
+| A slow link | A volume that had destaged one byte since the previous survey reserved nothing | It reserves its dirty bytes less those that it has destaged since then |
+| A manager's restart | Its first shares preceded its first survey, and a first report counted as destaging | Above a fill of 60% it publishes no share before that survey |
+| A host's restart | A holder reports no dirty bytes until it has recovered the log | That report does not replace the previous one |
+| Undestaged snapshots | The reserve was limited to the volume's size | The limit has that size once more for each such snapshot |
+
+**Tests.** `WaitingDataTest.RestartedManagerKeeps*`, `*WaitsToRecoverItsLog` and `*UndestagedSnapshots`. Only the script covers the slow link.
+
+**Cost.** Above 60%, the shares also leave out most dirty data that is being destaged. A refused volume keeps its last reserve until it is deleted.
+
+**Open.** The rebuild of a rack can take the reserve, since repair leaves only 1/32 of each drive (`RebuildOfARackLeavesSpace*`, an expected failure). Subtracting the dirty data from that
+floor was rejected on paper: the shares would become zero whenever a busy volume's admitted data exceeds it, in a cluster that is not full.
