@@ -8,6 +8,6 @@
 
 **Fix.** The health and the drain's wait reason name that option. A plain removal must not imply it, since the node may have the only right copy of such a block.
 
-**Test.** `test_drive_with_unconverted_chunks_is_not_released` checks the advice.
+**Test.** `test_removal_of_a_lost_node_names_the_option_that_ends_its_wait`.
 
 **Not changed.** If the removed machine sends no TCP reset, such a read takes 1 to 2 s until its block is converted. That call also reaches a removed node that still runs, whose copy can show a stale block.

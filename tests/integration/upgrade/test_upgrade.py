@@ -142,16 +142,28 @@ def test_drive_with_unconverted_chunks_is_not_released(upgraded: UpgradedCluster
                 "drive", action, drive["node"], drive["id"], expected_exit_code=None)
             assert result.returncode != 0
             assert "holds chunks until the conversion" in result.stderr
+
+
+@pytest.mark.parametrize("upgraded", ["0.1.0"], indirect=True)
+def test_removal_of_a_lost_node_names_the_option_that_ends_its_wait(
+    upgraded: UpgradedCluster
+) -> None:
+    cluster = upgraded.cluster
+    upgraded.create_node_files()
+    cluster.start_node("etcd0")
+    with NodeProcesses(cluster) as processes:
+        for name in processes.nodes:
+            if name.startswith(("manager", "storage")):
+                processes.start_node(name)
         wait_until(
-            lambda: not any("conversion" in problem
-                            for problem in cluster.run_json("status")["problems"]),
-            "the chunks are frozen",
+            lambda: "storage3" in cluster.run("drive", "list", expected_exit_code=None).stdout,
+            "the drives are listed",
         )
-        processes.kill_node("storage2")
+        processes.kill_node("storage3")
         wait_until(
-            lambda: "if a node is lost, for `twinblk node remove NAME --accept-rollback-risk`"
-            in cluster.run("status", expected_exit_code=None).stdout,
-            "the status names the command that ends the wait for a lost node",
+            lambda: "node remove storage3 --accept-rollback-risk" in cluster.run(
+                "node", "remove", "storage3", "--timeout", "3s", expected_exit_code=None).stderr,
+            "the error names the option",
         )
 
 

@@ -346,8 +346,9 @@ TEST_F(FullBackendTest, VolumeWithHeldWritesCanBeDeleted) {
 
 class WaitingDataTest : public testing::Test {
  protected:
-  explicit WaitingDataTest(std::size_t rack_count = 3)
-      : scenario(get_test_seed(), make_options(rack_count)) {}
+  explicit WaitingDataTest(std::size_t rack_count = 3, std::uint64_t waiting_size_bytes = kGiB)
+      : scenario(get_test_seed(), make_options(rack_count)),
+        waiting(scenario.add_volume("host0", waiting_size_bytes, 1000, /*fill_bytes=*/0)) {}
 
   static void SetUpTestSuite() { spdlog::set_level(spdlog::level::off); }
 
@@ -383,7 +384,7 @@ class WaitingDataTest : public testing::Test {
 
   LoadScenario scenario;
   SimulatedCluster& cluster = scenario.get_cluster();
-  LoadedVolume& waiting = scenario.add_volume("host0", kGiB, 1000, /*fill_bytes=*/0);
+  LoadedVolume& waiting;
   LoadedVolume& filler = scenario.add_volume("host1", kGiB, 1000, /*fill_bytes=*/0);
 };
 
@@ -413,29 +414,18 @@ TEST_F(WaitingDataTest, RestartedManagerKeepsTheSpaceOfAHostThatCannotDestage) {
 TEST_F(WaitingDataTest, OtherVolumesLeaveSpaceForAHostThatWaitsToRecoverItsLog) {
   SimulatedNode& host = cluster.get_node("host0");
   cluster.set_units_reachable(host, false);
-  write_for(waiting, 1s);
+  write_for(waiting, 2s);
   write_for(filler, 20s);
   cluster.crash_node(host, CrashMode::kProcessKill);
+  for (const SimulatedNode* node : cluster.list_nodes(NodeType::kStorage)) {
+    cluster.get_fabric().set_partitioned(host.name, node->name, true);
+  }
   cluster.start_node(host);
-  cluster.set_units_reachable(host, false);
   filler.load = {.request_bytes = 256 * kKiB, .write_fraction = 1, .queue_depth = 1};
   scenario.run_for(10s);
   cluster.set_units_reachable(host, true);
-  EXPECT_EQ(measure_undestaged_mib(), 0);
-}
-
-TEST_F(WaitingDataTest, OtherVolumesLeaveSpaceForUndestagedSnapshots) {
-  LoadedVolume& small = scenario.add_volume("host0", 2 * kMiB, 1000, /*fill_bytes=*/0);
-  cluster.set_units_reachable(cluster.get_node("host0"), false);
-  for (int index = 0; index < 6; ++index) {
-    write_for(small, 200ms);
-    admin::v1::CreateSnapshotsRequest request;
-    request.add_names(fmt::format("{}@s{}", small.name, index));
-    ASSERT_OK(get_status(scenario.get_simulator().run_until_ready(
-        cluster.call_manager(&Manager::create_snapshots, request, 10s))));
-  }
-  write_for(filler, 20s);
-  cluster.set_units_reachable(cluster.get_node("host0"), true);
+  cluster.get_fabric().heal_partitions();
+  scenario.run_for(5s);
   EXPECT_EQ(measure_undestaged_mib(), 0);
 }
 
@@ -449,6 +439,29 @@ TEST_F(WaitingDataTest, IdleHostAdmitsOnlyWhatFitsWhileNoManagerRuns) {
   cluster.start_node(cluster.get_node("manager0"));
   expect_at_most("undestaged_mib", measure_undestaged_mib(), 0,
                  ExpectedFailure{.regression_limit = 9});
+}
+
+class WaitingSnapshotTest : public WaitingDataTest {
+ protected:
+  WaitingSnapshotTest() : WaitingDataTest(/*rack_count=*/3, /*waiting_size_bytes=*/kMiB) {}
+};
+
+TEST_F(WaitingSnapshotTest, OtherVolumesLeaveSpaceForUndestagedSnapshots) {
+  cluster.set_units_reachable(cluster.get_node("host0"), false);
+  for (int index = 0; index < 12; ++index) {
+    write_for(waiting, 110ms);
+    scenario.run_for(100ms);
+    admin::v1::CreateSnapshotsRequest request;
+    request.add_names(fmt::format("{}@s{}", waiting.name, index));
+    ASSERT_OK(get_status(scenario.get_simulator().run_until_ready(
+        cluster.call_manager(&Manager::create_snapshots, request, 10s))));
+  }
+  ASSERT_GT(waiting.completions.size(), 30U);
+  write_for(filler, 20s);
+  cluster.set_units_reachable(cluster.get_node("host0"), true);
+  filler.load = {.request_bytes = 256 * kKiB, .write_fraction = 1, .queue_depth = 1};
+  scenario.run_for(5s);
+  EXPECT_EQ(measure_undestaged_mib(), 0);
 }
 
 class WaitingDataRebuildTest : public WaitingDataTest {
