@@ -29,3 +29,4 @@ then adds a replacement. The wait before that is its expected failure.
 
 A second reader (a model) found that the argument holds only for the members' own disks. The fix that is left to try starts with a majority, and lets the managers act only after a quorum of
 metadata replicas has confirmed its position. The coded attempt lacked that half.
+It was not coded: a member would vote from an old disk, which the documents promise it never does, and it cannot protect what no replica has yet, such as a lease that a host acts on.

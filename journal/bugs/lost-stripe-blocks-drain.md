@@ -22,3 +22,4 @@ is lost, and readers verify them as before. `CorruptPageOfALostStripeDelaysNoDra
 
 **Limits.** The drive stays if its replacement was rebuilt while it was down and a page differs (`CorruptPageOfADriveThatReturnsAfter*`, an expected failure), or if its wholly unreadable unit is the last sign of the loss.
 A lost stripe still blocks a drain that narrows the code.
+Marking its unreadable blocks as lost would end that drain. It was rejected on paper: the drain would then erase pages that a later read may return, without the operator's consent.

@@ -11,7 +11,7 @@
 | A host's restart | A holder reports no dirty bytes until it has recovered the log | That report does not replace the previous one |
 | Undestaged snapshots | The reserve was limited to the volume's size | The limit has that size once more for each such snapshot |
 
-**Tests.** `WaitingDataTest.RestartedManagerKeeps*`, `*WaitsToRecoverItsLog` and `*UndestagedSnapshots`. Only the script covers the slow link.
+**Tests.** `WaitingDataTest.RestartedManagerKeeps*`, `*WaitsToRecoverItsLog` and `WaitingSnapshotTest` failed without their parts. Only the script covers the slow link.
 
 **Cost.** Above 60%, the shares also leave out most dirty data that is being destaged. A refused volume keeps its last reserve until it is deleted.
 

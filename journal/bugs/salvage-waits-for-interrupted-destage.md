@@ -9,3 +9,5 @@ An independent tester (a model) found it in its part `writelog`. The script is `
 snapshots commit at the root's sequence.
 
 **Test.** `UnreadableRecordTest.SalvageCompletesBesideAStalledDestage`.
+
+**Not reproduced.** The script later failed once on a loaded machine, and its output was not kept. It then passed 24 runs, 20 of them five at a time on two CPUs, with the kill 0 to 5 s after the attachment.
