@@ -144,6 +144,29 @@ def test_drive_with_unconverted_chunks_is_not_released(upgraded: UpgradedCluster
             assert "holds chunks until the conversion" in result.stderr
 
 
+@pytest.mark.parametrize("upgraded", ["0.1.0"], indirect=True)
+def test_removal_of_a_lost_node_names_the_option_that_ends_its_wait(
+    upgraded: UpgradedCluster
+) -> None:
+    cluster = upgraded.cluster
+    upgraded.create_node_files()
+    cluster.start_node("etcd0")
+    with NodeProcesses(cluster) as processes:
+        for name in processes.nodes:
+            if name.startswith(("manager", "storage")):
+                processes.start_node(name)
+        wait_until(
+            lambda: "storage3" in cluster.run("drive", "list", expected_exit_code=None).stdout,
+            "the drives are listed",
+        )
+        processes.kill_node("storage3")
+        wait_until(
+            lambda: "node remove storage3 --accept-rollback-risk" in cluster.run(
+                "node", "remove", "storage3", "--timeout", "3s", expected_exit_code=None).stderr,
+            "the error names the option",
+        )
+
+
 @pytest.mark.parametrize("upgraded", ["200f777"], indirect=True)
 def test_status_names_the_node_that_the_freeze_waits_for(upgraded: UpgradedCluster) -> None:
     cluster = upgraded.cluster
