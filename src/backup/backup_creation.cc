@@ -113,6 +113,11 @@ class BackupWriter {
     if (is_resumed) {
       RETURN_IF_ERROR(write_retry_marker(repository_, entry_));
     }
+    // Release 4020294 began it, and its indexes would remain as orphans.
+    if (is_resumed && report_.manifest.instance() == 0) {
+      RETURN_IF_ERROR(
+          repository_.write_message(entry_.make_key(kDeletedDirectory), proto::BackupDeletion()));
+    }
     RETURN_IF_ERROR(update_roster(repository_, entry_.group, {entry_}));
     Result<GroupInventory> inventory = read_inventory(repository_, entry_);
     RETURN_IF_ERROR(inventory);

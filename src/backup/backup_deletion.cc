@@ -7,6 +7,7 @@
 #include <random>
 
 #include "backup/group_roster.h"
+#include "backup/orphaned_indexes.h"
 #include "backup/task_pool.h"
 
 namespace twinblk::backup {
@@ -21,8 +22,9 @@ Status ignore_no_space(const Status& status) {
   return status.get_code() == ErrorCode::kNoSpace ? Status() : status;
 }
 
-Status write_marker(const Repository& repository, const BackupEntry& entry, const char* directory) {
-  return repository.write_message(entry.make_key(directory), proto::BackupDeletion());
+Status write_marker(const Repository& repository, const BackupEntry& entry, const char* directory,
+                    const proto::BackupDeletion& contents = proto::BackupDeletion()) {
+  return repository.write_message(entry.make_key(directory), contents);
 }
 
 class Collector {
@@ -33,16 +35,27 @@ class Collector {
 
   const std::set<BackupEntry>& get_members() const { return members_; }
 
-  Result<bool> remove_garbage() {
-    auto garbage = repository_.store.list_objects(entry_.make_data_key(""));
-    RETURN_IF_ERROR(garbage);
+  // Returns false if a creation is in progress.
+  Result<bool> find_unreferenced_objects(std::vector<std::string>& ids) {
+    auto stored_ids = repository_.store.list_objects(entry_.make_data_key(""));
+    RETURN_IF_ERROR(stored_ids);
+    ids = *std::move(stored_ids);
     Result<bool> is_idle = find_live_objects();
-    std::erase_if(*garbage, [&](const std::string& id) { return live_ids_.contains(id); });
-    while (is_idle.is_ok() && *is_idle && !garbage->empty()) {
+    remove_live_ids(ids);
+    return is_idle;
+  }
+
+  Result<bool> remove_garbage(const std::vector<proto::BackupDeletion>& markers) {
+    std::vector<std::string> garbage;
+    Result<bool> is_idle = find_unreferenced_objects(garbage);
+    if (is_idle.is_ok() && *is_idle) {
+      RETURN_IF_ERROR(keep_orphaned_indexes(markers, garbage));
+    }
+    while (is_idle.is_ok() && *is_idle && !garbage.empty()) {
       proto::BackupDeletion deletion;
-      for (; !garbage->empty() && deletion.object_ids_size() < kMaxRecordIdCount;
-           garbage->pop_back()) {
-        deletion.add_object_ids(std::move(garbage->back()));
+      for (; !garbage.empty() && deletion.object_ids_size() < kMaxRecordIdCount;
+           garbage.pop_back()) {
+        deletion.add_object_ids(std::move(garbage.back()));
       }
       is_idle = apply_deletion(deletion);
     }
@@ -50,6 +63,24 @@ class Collector {
   }
 
  private:
+  void remove_live_ids(std::vector<std::string>& ids) const {
+    std::erase_if(ids, [this](const std::string& id) { return live_ids_.contains(id); });
+  }
+
+  Status keep_orphaned_indexes(const std::vector<proto::BackupDeletion>& markers,
+                               std::vector<std::string>& garbage) {
+    const auto orphaned_ids = select_orphaned_indexes(repository_, entry_, garbage, markers);
+    RETURN_IF_ERROR(orphaned_ids);
+    for (const std::string& id : *orphaned_ids) {
+      // A concurrent deletion may have removed it since.
+      if (const Status status = add_live_index(id); !is_damage(status)) {
+        RETURN_IF_ERROR(status);
+      }
+    }
+    remove_live_ids(garbage);
+    return {};
+  }
+
   // Returns false if a creation is in progress. A creation writes its manifest before it removes
   // its incomplete entry, so this order of the listings and reads finds at least one of them.
   Result<bool> find_live_objects() {
@@ -98,17 +129,22 @@ class Collector {
       return make_read_error(manifest_key, manifest.get_status());
     }
     for (const proto::BackupManifest::Region& region : manifest->regions()) {
-      if (!live_ids_.contains(region.object_id())) {
-        const auto index =
-            repository_.read_message<proto::BackupIndex>(entry_.make_data_key(region.object_id()));
-        if (!index.is_ok()) {
-          return make_read_error(manifest->name(), index.get_status());
-        }
-        live_ids_.insert(region.object_id());
-        for (const proto::BackupIndex::Pack& pack : index->packs()) {
-          live_ids_.insert(pack.object_id());
-        }
+      if (const Status status = add_live_index(region.object_id()); !status.is_ok()) {
+        return make_read_error(manifest->name(), status);
       }
+    }
+    return {};
+  }
+
+  Status add_live_index(const std::string& id) {
+    if (live_ids_.contains(id)) {
+      return {};
+    }
+    const auto index = repository_.read_message<proto::BackupIndex>(entry_.make_data_key(id));
+    RETURN_IF_ERROR(index);
+    live_ids_.insert(id);
+    for (const proto::BackupIndex::Pack& pack : index->packs()) {
+      live_ids_.insert(pack.object_id());
     }
     return {};
   }
@@ -142,13 +178,18 @@ class Collector {
   std::set<std::string> live_ids_;
 };
 
-// It does not rely on the markers, which a concurrent collection may have removed.
+// It does not rely on the stored copies of `own_markers`, which a concurrent collection may have
+// removed.
 Result<bool> collect_group(const Repository& repository, const BackupEntry& entry,
-                           std::set<BackupEntry> members) {
+                           std::set<BackupEntry> members,
+                           const std::vector<proto::BackupDeletion>& own_markers = {}) {
   const auto markers = list_group(repository, kDeletedDirectory, entry.group);
   RETURN_IF_ERROR(markers);
+  auto contents = read_deletion_markers(repository, *markers);
+  RETURN_IF_ERROR(contents);
+  contents->insert(contents->end(), own_markers.begin(), own_markers.end());
   Collector collector(repository, entry, std::move(members));
-  Result<bool> is_collected = collector.remove_garbage();
+  Result<bool> is_collected = collector.remove_garbage(*contents);
   if (is_collected.is_ok() && *is_collected) {
     RETURN_IF_ERROR(
         ignore_no_space(update_roster(repository, entry.group, collector.get_members())));
@@ -159,11 +200,24 @@ Result<bool> collect_group(const Repository& repository, const BackupEntry& entr
   return is_collected;
 }
 
+// In a full repository, an earlier deletion may have left no marker either. So one that does not
+// fit is cleared, which frees every unreferenced object.
+Status write_deletion_marker(const Repository& repository, const BackupEntry& entry,
+                             proto::BackupDeletion& marker) {
+  Status status = write_marker(repository, entry, kDeletedDirectory, marker);
+  if (status.get_code() != ErrorCode::kNoSpace) {
+    return status;
+  }
+  marker.Clear();
+  return {};
+}
+
 // Returns whether the entry needs a cancellation marker that did not fit.
-Result<bool> remove_entry(const Repository& repository, const BackupEntry& entry) {
+Result<bool> remove_entry(const Repository& repository, const BackupEntry& entry,
+                          proto::BackupDeletion& marker) {
   // This marker lets a repeated command find the group. A concurrent collection may remove it while
   // the entry still exists, so it is written again.
-  RETURN_IF_ERROR(ignore_no_space(write_marker(repository, entry, kDeletedDirectory)));
+  RETURN_IF_ERROR(write_deletion_marker(repository, entry, marker));
   Status cancellation;
   for (const char* directory : {kIncompleteDirectory, kRetriedDirectory}) {
     const Result<bool> may_get_manifest = repository.has_object(entry.make_key(directory));
@@ -179,7 +233,7 @@ Result<bool> remove_entry(const Repository& repository, const BackupEntry& entry
                                 kConfirmedDirectory, kRetriedDirectory}) {
     RETURN_IF_ERROR(repository.store.delete_object(entry.make_key(directory)));
   }
-  RETURN_IF_ERROR(ignore_no_space(write_marker(repository, entry, kDeletedDirectory)));
+  RETURN_IF_ERROR(write_deletion_marker(repository, entry, marker));
   return !cancellation.is_ok();
 }
 
@@ -266,6 +320,33 @@ Result<bool> collect_garbage(const Repository& repository, const BackupEntry& en
   return markers->empty() ? Result<bool>(true) : collect_group(repository, entry, {entry});
 }
 
+Result<std::vector<std::string>> list_orphaned_indexes(const Repository& repository,
+                                                       const std::string& group) {
+  const BackupEntry entry{.group = group};
+  std::vector<std::string> unreferenced_ids;
+  const Result<bool> is_idle =
+      Collector(repository, entry, {}).find_unreferenced_objects(unreferenced_ids);
+  std::vector<std::string> keys;
+  if (is_damage(is_idle.get_status())) {
+    return keys;
+  }
+  RETURN_IF_ERROR(is_idle);
+  if (!*is_idle || unreferenced_ids.empty()) {
+    return keys;
+  }
+  // A deletion writes its marker before it removes the manifest, and removes it after the data.
+  const auto deleted_entries = list_group(repository, kDeletedDirectory, group);
+  RETURN_IF_ERROR(deleted_entries);
+  const auto markers = read_deletion_markers(repository, *deleted_entries);
+  RETURN_IF_ERROR(markers);
+  const auto ids = select_orphaned_indexes(repository, entry, unreferenced_ids, *markers);
+  RETURN_IF_ERROR(ids);
+  for (const std::string& id : *ids) {
+    keys.push_back(entry.make_data_key(id));
+  }
+  return keys;
+}
+
 Result<bool> delete_entries(const Repository& repository, const std::vector<BackupEntry>& entries) {
   Result<std::set<BackupEntry>> members = list_possible_members(repository, entries.front().group);
   RETURN_IF_ERROR(members);
@@ -283,14 +364,17 @@ Result<bool> delete_entries(const Repository& repository, const std::vector<Back
     }
   }
   std::vector<BackupEntry> uncancelled_entries;
+  std::vector<proto::BackupDeletion> markers;
   for (const BackupEntry& entry : entries) {
-    const Result<bool> needs_marker = remove_entry(repository, entry);
+    markers.push_back(make_deletion_marker(repository, entry));
+    const Result<bool> needs_marker = remove_entry(repository, entry, markers.back());
     RETURN_IF_ERROR(needs_marker);
     if (*needs_marker) {
       uncancelled_entries.push_back(entry);
     }
   }
-  Result<bool> is_collected = collect_group(repository, entries.front(), *std::move(members));
+  Result<bool> is_collected =
+      collect_group(repository, entries.front(), *std::move(members), markers);
   for (const BackupEntry& entry : uncancelled_entries) {
     RETURN_IF_ERROR(ignore_no_space(write_marker(repository, entry, kCancelledDirectory)));
   }

@@ -23,6 +23,11 @@ Result<GroupInventory> read_inventory(const Repository& repository, const Backup
 // removes none, while the group has an incomplete backup.
 Result<bool> collect_garbage(const Repository& repository, const BackupEntry& entry);
 
+// Returns the keys of the group's orphaned indexes, which a collection keeps with their packs. It
+// finds none while the group has an incomplete or unreadable backup.
+Result<std::vector<std::string>> list_orphaned_indexes(const Repository& repository,
+                                                       const std::string& group);
+
 struct DeletionReport {
   bool was_present = false;
   bool is_space_freed = true;

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <map>
 
+#include "backup/backup_deletion.h"
 #include "backup/group_roster.h"
 #include "backup/task_pool.h"
 
@@ -52,8 +53,9 @@ class Verifier {
   Status verify_backup(const BackupEntry& entry, VerificationReport& report) {
     if (std::exchange(group_, entry.group) != entry.group) {
       pack_results_.clear();
+      index_ids_.clear();
     }
-    const auto manifest = repository_.read_message<Manifest>(entry.make_key(kCompleteDirectory));
+    const auto manifest = repository_.read_manifest(entry);
     Status status = manifest.get_status();
     std::vector<const Status*> results{&status};
     if (status.is_ok()) {
@@ -63,6 +65,10 @@ class Verifier {
         return is_new ? start_pack(entry, pack, result->second) : Status();
       });
       RETURN_IF_ERROR(pool_.wait_for_tasks());
+      for (const Manifest::Region& region : manifest->regions()) {
+        index_ids_.insert(region.object_id());
+      }
+      object_counts_[group_] = index_ids_.size() + pack_results_.size();
     }
     if (std::ranges::any_of(results, [](const Status* result) { return is_damage(*result); })) {
       // It may have been deleted since the listing.
@@ -84,6 +90,12 @@ class Verifier {
     return {};
   }
 
+  // Of the data objects that the group's verified backups reference.
+  std::size_t get_object_count(const std::string& group) const {
+    const auto count = object_counts_.find(group);
+    return count == object_counts_.end() ? 0 : count->second;
+  }
+
  private:
   Status start_pack(const BackupEntry& entry, const Pack& pack, Status& result) {
     return pool_.submit_task([this, entry, pack, &result] {
@@ -97,6 +109,8 @@ class Verifier {
   const ProgressCallback& report_progress_;
   std::string group_;
   std::map<std::string, Status> pack_results_;  // By id.
+  std::set<std::string> index_ids_;
+  std::map<std::string, std::size_t> object_counts_;  // By group.
   std::atomic<std::uint64_t> verified_bytes_ = 0;
   TaskPool pool_;
 };
@@ -139,6 +153,34 @@ Status verify_bookkeeping(const Repository& repository, VerificationReport& repo
       } else if (status.get_code() != ErrorCode::kNotFound) {
         RETURN_IF_ERROR(status);
       }
+    }
+  }
+  return {};
+}
+
+Status report_orphaned_indexes(const Repository& repository, const Verifier& verifier,
+                               VerificationReport& report) {
+  const auto names = repository.store.list_objects("data/");
+  RETURN_IF_ERROR(names);
+  std::set<std::string> groups;
+  for (const std::string& name : *names) {
+    if (const std::string group = name.substr(0, name.find('/')); group.size() == kIdLength) {
+      groups.insert(group);
+    }
+  }
+  for (const std::string& group : groups) {
+    const auto ids = repository.store.list_objects(BackupEntry{.group = group}.make_data_key(""));
+    RETURN_IF_ERROR(ids);
+    if (ids->size() <= verifier.get_object_count(group)) {
+      continue;
+    }
+    const auto keys = list_orphaned_indexes(repository, group);
+    RETURN_IF_ERROR(keys);
+    for (const std::string& key : *keys) {
+      report.problems.push_back(fmt::format(
+          "no backup references the index {}, so a manifest {}*-{}-* may be missing; recover it, "
+          "or remove the index, and the volume's next deletion frees its data",
+          key, kCompleteDirectory, group));
     }
   }
   return {};
@@ -237,6 +279,7 @@ Result<VerificationReport> verify_backups(const Repository& repository, const st
   }
   if (name.empty()) {
     RETURN_IF_ERROR(verify_bookkeeping(repository, report));
+    RETURN_IF_ERROR(report_orphaned_indexes(repository, verifier, report));
   } else if (report.backup_count == 0) {
     // `backup create --full` may have replaced it.
     const auto later_entries = repository.list_complete_entries(name);

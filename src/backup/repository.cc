@@ -231,8 +231,14 @@ Result<proto::BackupManifest> Repository::read_manifest(const BackupEntry& entry
   }
   const Result<bool> is_lost = has_lost_manifest(entry);
   RETURN_IF_ERROR(is_lost);
-  return *is_lost ? make_damage_error(entry.make_key(directory), "is missing")
-                  : manifest.get_status();
+  if (!*is_lost) {
+    return manifest;
+  }
+  // That release's deletion leaves the confirmation, so both causes leave the same objects.
+  return make_error(ErrorCode::kCorruption,
+                    "object {0} is missing: it is lost, or the program of release 4020294 has "
+                    "deleted the backup, which `twinblk backup delete {0}` completes",
+                    entry.make_key(directory));
 }
 
 Result<std::string> Repository::read_contents(const std::string& object_key) const {

@@ -1,5 +1,4 @@
 #include "backup/repository_fixture.h"
-#include "support/checkers/targets/target_check.h"
 
 namespace twinblk::backup {
 namespace {
@@ -153,17 +152,115 @@ TEST_F(RepositoryTest, CreationConfirmsTheBackupsOfAnEarlierRelease) {
   EXPECT_THAT(check_complete_backups(), testing::ElementsAre("vm@0"));
 }
 
-TEST_F(RepositoryTest, RemovedManifestOfAnEarlierReleaseIsDamage) {
-  reset_repository();
-  ASSERT_TRUE(create_numbered_backup(1).is_ok());
-  store_.objects.erase(repository_.find_backup("vm@0")->make_key(kConfirmedDirectory));
-  for (const char* name : {"vm@0", "vm@1"}) {
-    store_.objects.erase(repository_.find_backup(name)->make_key(kCompleteDirectory));
+class EarlierReleaseTest : public RepositoryTest {
+ protected:
+  // Leaves the backups of two snapshots as release 4020294 stores them. They share packs.
+  void reset_earlier_repository() {
+    reset_repository();
+    ASSERT_TRUE(create_numbered_backup(1).is_ok());
+    std::set<std::string> replaced_keys;
+    for (const char* name : {"vm@0", "vm@1"}) {
+      const BackupEntry entry = *repository_.find_backup(name);
+      proto::BackupManifest manifest = *repository_.read_manifest(entry);
+      for (proto::BackupManifest::Region& region : *manifest.mutable_regions()) {
+        const std::string key = entry.make_data_key(region.object_id());
+        const auto index = *repository_.read_message<proto::BackupIndex>(key);
+        region.set_object_id(repository_.key.compute_id("index " + index.SerializeAsString()));
+        ASSERT_TRUE(
+            repository_.write_message(entry.make_data_key(region.object_id()), index).is_ok());
+        replaced_keys.insert(key);
+      }
+      manifest.clear_instance();
+      manifest.clear_is_full();
+      replaced_keys.insert({entry.make_key(kCompleteDirectory), entry.make_key(kConfirmedDirectory),
+                            kRosterDirectory + entry.group});
+      const std::string key = repository_.make_entry(manifest).make_key(kCompleteDirectory);
+      ASSERT_TRUE(repository_.write_message(key, manifest).is_ok());
+    }
+    std::erase_if(store_.objects,
+                  [&](const auto& object) { return replaced_keys.contains(object.first); });
   }
-  const std::size_t problem_count =
-      verify_backups(repository_, "", ignore_progress)->problems.size();
-  expect_at_least("reported_manifest_count", static_cast<double>(problem_count), 2,
-                  ExpectedFailure{.regression_limit = 1});
+
+  auto extract_manifest(const char* name) {
+    return store_.objects.extract(repository_.find_backup(name)->make_key(kCompleteDirectory));
+  }
+  std::vector<std::string> list_problems() {
+    return verify_backups(repository_, "", ignore_progress)->problems;
+  }
+  std::vector<std::string> list_data_objects() { return *store_.list_objects("data/"); }
+
+  void SetUp() override { reset_earlier_repository(); }
+};
+
+TEST_F(EarlierReleaseTest, RemovedManifestIsReportedAndKeepsItsDataUntilItReturns) {
+  EXPECT_THAT(list_problems(), testing::IsEmpty());
+  auto manifest = extract_manifest("vm@0");
+  const std::vector<std::string> problems = list_problems();
+  ASSERT_THAT(problems, testing::Contains(HasSubstr("may be missing")));
+  add_snapshot();
+  ASSERT_TRUE(create_numbered_backup(2).is_ok());
+  for (const std::size_t index : {1U, 2U}) {
+    ASSERT_TRUE(delete_numbered_backup(index).is_ok());
+    EXPECT_THAT(list_problems(), testing::IsSupersetOf(problems));
+  }
+  store_.objects.insert(std::move(manifest));
+  EXPECT_THAT(list_problems(), testing::IsEmpty());
+  EXPECT_THAT(check_complete_backups(), testing::ElementsAre("vm@0"));
+  ASSERT_TRUE(delete_numbered_backup(0).is_ok());
+  EXPECT_THAT(store_.objects, testing::IsEmpty());
+}
+
+TEST_F(EarlierReleaseTest, DeletionOfAnInterruptedCreationKeepsTheDataOfARemovedManifest) {
+  add_snapshot();
+  bool was_interrupted = true;
+  for (int index = 0; was_interrupted; ++index) {
+    reset_earlier_repository();
+    auto manifest = extract_manifest("vm@0");
+    was_interrupted = run_interrupted(
+        index, [&] { std::ignore = create_numbered_backup(2); },
+        [] { return Status(ErrorCode::kIoError, "injected"); });
+    ASSERT_TRUE(delete_numbered_backup(2).is_ok());
+    store_.objects.insert(std::move(manifest));
+    ASSERT_THAT(check_complete_backups(), testing::ElementsAre("vm@0", "vm@1")) << index;
+  }
+}
+
+TEST_F(EarlierReleaseTest, InterruptedOrConcurrentDeletionsLeaveNoOrphan) {
+  bool was_interrupted = true;
+  for (int index = 0; was_interrupted; ++index) {
+    for (const bool is_failure : {false, true}) {
+      reset_earlier_repository();
+      was_interrupted = run_interrupted(
+          index, [&] { std::ignore = delete_numbered_backup(0); },
+          [&] {
+            return is_failure ? Status(ErrorCode::kIoError, "injected") : delete_numbered_backup(1);
+          });
+      ASSERT_THAT(list_problems(), testing::IsEmpty()) << index;
+      ASSERT_TRUE(delete_numbered_backup(1).is_ok() && delete_numbered_backup(0).is_ok());
+      ASSERT_THAT(list_data_objects(), testing::IsEmpty()) << index;
+    }
+  }
+}
+
+TEST_F(EarlierReleaseTest, ResumedOrDeletedCreationLeavesNoOrphan) {
+  for (const bool is_resumed : {false, true}) {
+    reset_earlier_repository();
+    const std::string key = repository_.find_backup("vm@1")->make_key(kIncompleteDirectory);
+    extract_manifest("vm@1");
+    ASSERT_TRUE(
+        repository_.write_message(key, MemorySnapshot(history_, 1).get_description()).is_ok());
+    EXPECT_THAT(list_problems(), testing::IsEmpty());
+    ASSERT_TRUE(is_resumed ? create_numbered_backup(1).is_ok() : delete_numbered_backup(1).is_ok());
+    EXPECT_THAT(list_problems(), testing::IsEmpty());
+  }
+}
+
+TEST_F(EarlierReleaseTest, ItsDeletionOfAConfirmedBackupIsNamedAsAPossibleCause) {
+  ASSERT_TRUE(create_numbered_backup(1).is_ok());
+  const std::string key = extract_manifest("vm@0").key();
+  EXPECT_THAT(list_problems(), testing::ElementsAre(HasSubstr("backup delete " + key)));
+  ASSERT_TRUE(delete_backup(repository_, key).is_ok());
+  EXPECT_THAT(list_problems(), testing::IsEmpty());
 }
 
 TEST_F(RepositoryTest, BackupWithoutItsManifestIsReplacedOrDeleted) {

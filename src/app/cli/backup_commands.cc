@@ -19,7 +19,8 @@ struct BackupArguments {
   bool needs_existing_repository = false;
   bool accepts_empty_directory = false;
   bool is_full = false;
-  StagingOptions target;  // A creation uses only the host.
+  StagingOptions target;                     // A creation uses only the host.
+  std::optional<backup::Deadline> deadline;  // Of the repository's store.
 };
 
 using BackupAction = Status (*)(const Invocation&, const Repository&, BackupArguments&);
@@ -194,7 +195,7 @@ Result<std::uint64_t> restore_latest_instance(TransferSession& session,
 
 Status run_restore(const Invocation& invocation, const Repository& repository,
                    BackupArguments& arguments) {
-  const auto session = open_transfer_session(invocation);
+  const auto session = open_transfer_session(invocation, arguments.deadline);
   RETURN_IF_ERROR(session);
   const auto copied_bytes = restore_latest_instance(**session, repository, arguments);
   RETURN_IF_ERROR(copied_bytes);
@@ -211,8 +212,8 @@ Status run_with_repository(BackupAction action, const std::shared_ptr<BackupArgu
                            const Invocation& invocation) {
   const Result<std::string> password = read_password(arguments->password_path);
   RETURN_IF_ERROR(password);
-  const auto store = backup::open_object_store(
-      arguments->repository_url, std::chrono::steady_clock::now() + invocation.timeout);
+  const auto store = backup::open_object_store(arguments->repository_url,
+                                               arguments->deadline.emplace(invocation.timeout));
   RETURN_IF_ERROR(store);
   const bool may_create = arguments->is_creation && !arguments->needs_existing_repository;
   if (may_create && !arguments->accepts_empty_directory) {

@@ -91,12 +91,14 @@ std::pair<Command, StagingOptions*> add_image_command(
 
 }  // namespace
 
-Result<std::unique_ptr<TransferSession>> open_transfer_session(const Invocation& invocation) {
+Result<std::unique_ptr<TransferSession>> open_transfer_session(
+    const Invocation& invocation, const std::optional<backup::Deadline>& deadline) {
   const Result<ClientConfig> config = load_selected_config(invocation);
   RETURN_IF_ERROR(config);
   Result<AdminClient> client = AdminClient::create(config->managers, config->tls);
   RETURN_IF_ERROR(client);
-  return std::make_unique<TransferSession>(*std::move(client), config->tls, invocation.timeout);
+  return std::make_unique<TransferSession>(*std::move(client), config->tls,
+                                           deadline.value_or(backup::Deadline(invocation.timeout)));
 }
 
 backup::ProgressCallback show_progress(const std::string& activity) {

@@ -9,7 +9,9 @@ namespace twinblk {
 
 inline constexpr Duration kTransferTimeout = std::chrono::hours(24);
 
-Result<std::unique_ptr<TransferSession>> open_transfer_session(const Invocation& invocation);
+// Without `deadline`, the timeout starts now.
+Result<std::unique_ptr<TransferSession>> open_transfer_session(
+    const Invocation& invocation, const std::optional<backup::Deadline>& deadline = std::nullopt);
 // Shows `activity` with the copied size until the last copy of the result is destroyed.
 backup::ProgressCallback show_progress(const std::string& activity);
 void add_host_option(Command command, std::string& host);

@@ -82,34 +82,27 @@ Status require_unused_name(TransferSession& session, const std::string& name) {
   return status.get_code() == ErrorCode::kNotFound ? Status() : status;
 }
 
-// A resumed attempt would skip the blocks that the storage nodes have lost since.
-Status delete_damaged_attempt(TransferSession& session, const std::string& name) {
-  constexpr Duration kMinCheckTimeout = std::chrono::seconds(5);
+// A resumed attempt skips its stored part, so that is kept only if a check has read all of it.
+// Neither the check nor a second copy of that part lets a later attempt start further on. The
+// timeout therefore limits only the time without progress.
+Status delete_unverified_attempt(TransferSession& session, const std::string& name) {
   if (require_unused_name(session, name).is_ok()) {
     return {};
   }
   api::CheckVolumeRequest request;
   request.set_name(name);
-  // The check keeps no progress, so it leaves most of the time to the copy unless a loss is known.
-  const auto status = session.call_manager<api::ClusterStatus>(api::GetStatusRequest());
-  RETURN_IF_ERROR(status);
-  const bool is_optional = status->health() != "critical";
-  const Duration timeout = is_optional ? session.get_remaining_time() / 8 : Duration::max();
-  if (timeout < kMinCheckTimeout) {
+  const auto check = session.call_manager<api::VolumeCheck>(request);
+  const ErrorCode code = check.get_status().get_code();
+  if (!check.is_ok() && code != ErrorCode::kCorruption && code != ErrorCode::kTimeout) {
+    return code == ErrorCode::kNotFound ? Status() : check.get_status();
+  }
+  session.enable_progress_timeout();
+  if (check.is_ok() && check->is_consistent()) {
     return {};
   }
-  const auto check = session.call_manager<api::VolumeCheck>(request, timeout);
-  if (is_optional && check.get_status().get_code() == ErrorCode::kTimeout) {
-    return {};
-  }
-  const bool is_damaged = check.is_ok() ? check->lost_stripe_count() + check->lost_block_count() +
-                                                  check->lost_map_page_count() >
-                                              0
-                                        : check.get_status().get_code() == ErrorCode::kCorruption;
-  if (is_damaged) {
-    return delete_volume(session, name);
-  }
-  return check.get_status().get_code() == ErrorCode::kNotFound ? Status() : check.get_status();
+  RETURN_IF_ERROR(delete_volume(session, name));
+  session.record_progress();
+  return {};
 }
 
 Status fill_and_publish(TransferSession& session, const StagingOptions& options,
@@ -144,7 +137,7 @@ Status create_filled_volume(TransferSession& session, const StagingOptions& opti
   const Result<std::string> name = replace_other_attempts(session, prefix, attempt_key);
   RETURN_IF_ERROR(name);
   if (options.resume_key) {
-    RETURN_IF_ERROR(delete_damaged_attempt(session, *name));
+    RETURN_IF_ERROR(delete_unverified_attempt(session, *name));
   }
   creation.set_name(*name);
   const auto staging = session.call_manager<api::Volume>(creation);

@@ -263,6 +263,7 @@ Status TransferClient::write_extents(const std::vector<backup::DataExtent>& exte
     }
     RETURN_IF_ERROR(call_host(std::move(request), payload));
   }
+  session_.record_progress();
   return {};
 }
 

@@ -17,10 +17,8 @@ namespace twinblk {
 // The cluster as one long command uses it. Thread-safe.
 class TransferSession {
  public:
-  TransferSession(AdminClient client, TlsOptions tls, Duration timeout)
-      : client_(std::move(client)),
-        tls_(std::move(tls)),
-        deadline_(std::chrono::steady_clock::now() + timeout) {}
+  TransferSession(AdminClient client, TlsOptions tls, backup::Deadline deadline)
+      : client_(std::move(client)), tls_(std::move(tls)), deadline_(std::move(deadline)) {}
 
   template <typename Response, typename Request>
   Result<Response> call_manager(const Request& request, Duration max_timeout = Duration::max()) {
@@ -30,14 +28,25 @@ class TransferSession {
     return client_.call<Response>(request,
                                   std::clamp(get_remaining_time(), kMinTimeout, max_timeout));
   }
-  Duration get_remaining_time() const { return deadline_ - std::chrono::steady_clock::now(); }
+  Duration get_remaining_time() const { return deadline_.get_remaining_time(); }
+  // From this call on, the timeout restarts at each record_progress().
+  void enable_progress_timeout() {
+    has_progress_timeout_ = true;
+    record_progress();
+  }
+  void record_progress() {
+    if (has_progress_timeout_) {
+      deadline_.restart_timeout();
+    }
+  }
   const TlsOptions& get_tls() const { return tls_; }
 
  private:
   std::mutex mutex_;
   AdminClient client_;
   TlsOptions tls_;
-  TimePoint deadline_;
+  backup::Deadline deadline_;
+  std::atomic<bool> has_progress_timeout_ = false;
 };
 
 // Reads a snapshot or writes a staging volume through a host, and moves to another if that one

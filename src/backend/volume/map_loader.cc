@@ -152,7 +152,7 @@ Future<Status> load_snapshot_map(VolumeContext& context, std::uint64_t snapshot_
     if (!is_current.is_ok() || !*is_current) {
       co_return status;
     }
-    const Status damaged_status = co_await load_damaged_map(context);
+    const Status damaged_status = co_await load_damaged_map(context, snapshot_id);
     CO_RETURN_IF_ERROR(damaged_status);
     context.load_status = status;
     co_return find_snapshot(*context.catalog, snapshot_id) != nullptr ? Status{} : status;

@@ -8,6 +8,7 @@
 #include "backend/api/read_only_volume.h"
 #include "backend/volume/block_reader.h"
 #include "backend/volume/map/damaged_map.h"
+#include "backend/volume/map/lost_leaves.h"
 #include "backend/volume/map/stripe_search.h"
 #include "base/block_ranges.h"
 #include "base/probe.h"
@@ -17,27 +18,17 @@ namespace {
 
 using Ranges = std::vector<BlockRange>;
 
-// The newest stripe that a lost checkpoint or commit record may have named.
-StripeId find_last_lost_id(const proto::Root& root, const MapParts& parts) {
-  if (const std::vector<LoadedCommitRecord>& records = parts.chain.records; !records.empty()) {
-    const std::optional<StoredStripe>& predecessor = records.front().record.predecessor;
-    if (predecessor) {
-      return predecessor->pointer.id;
-    }
-  } else if (const std::optional<StoredStripe> last_commit = get_last_commit(root)) {
-    return last_commit->pointer.id;
-  }
-  return decode_stripe_id(root.checkpoint().id());
-}
-
 // The entries of the records for a range of blocks.
 struct MapWindow {
   MapWindow(const VolumeContext& volume, BlockRange initial_range)
       : context(volume.loop, volume.store, volume.root_register, volume.options, volume.root),
         range(initial_range) {}
 
-  // Drops the entries of the range's second half.
-  void shrink_range() {
+  // Drops the second half of the entries, and of the range, if they exceed `max_bytes`.
+  void limit_memory(std::uint64_t max_bytes) {
+    if (context.frozen.get_memory_bytes() <= max_bytes) {
+      return;
+    }
     COUNT_PROBE("stripe_volume.salvage_window_shrunk");
     const std::vector<MapEntry> entries = context.frozen.list_entries(range);
     range = context.frozen.limit_range(range, std::max<std::size_t>(entries.size() / 2, 1));
@@ -84,6 +75,7 @@ class OpenRemainingVolume final : public ReadOnlyVolume {
         count > 0 && count == context_.tree->index_pages.size()) {
       replace_tree_by_summaries();
     }
+    add_stripe_pointers(context_, parts_);
     context_.set_catalog(std::make_shared<proto::SnapshotCatalog>(derive_catalog(parts_)));
     generations_ = std::make_shared<GenerationSet>(list_generations());
     co_return has_stripes;
@@ -92,9 +84,10 @@ class OpenRemainingVolume final : public ReadOnlyVolume {
   Future<Result<std::vector<Extent>>> read(BlockRange range) override {
     std::vector<Extent> extents;
     for (BlockRange part{range.first, 0}; part.get_end() < range.get_end();) {
-      const Result<std::shared_ptr<MapWindow>> window = co_await get_window(part.get_end());
+      part = {part.get_end(), range.get_end() - part.get_end()};
+      const Result<std::shared_ptr<MapWindow>> window = co_await get_window(part);
       CO_RETURN_IF_ERROR(window);
-      part = (*window)->range.intersect({part.get_end(), range.get_end() - part.get_end()});
+      part = (*window)->range.intersect(part);
       const ReadSource source{*store_, generations_};
       Result<std::vector<Extent>> read = co_await (*window)->reader.read_blocks(part, source);
       CO_RETURN_IF_ERROR(read);
@@ -106,14 +99,17 @@ class OpenRemainingVolume final : public ReadOnlyVolume {
   Future<Result<WrittenRanges>> find_written_ranges(BlockRange range) override {
     WrittenRanges ranges;
     for (BlockRange part{range.first, 0}; part.get_end() < range.get_end();) {
-      const Result<std::shared_ptr<MapWindow>> window = co_await get_window(part.get_end());
+      part = {part.get_end(), range.get_end() - part.get_end()};
+      const Result<std::shared_ptr<MapWindow>> window = co_await get_window(part);
       CO_RETURN_IF_ERROR(window);
-      part = (*window)->range.intersect({part.get_end(), range.get_end() - part.get_end()});
+      part = (*window)->range.intersect(part);
       const ReadSource source{*store_, generations_};
       Result<WrittenRanges> written =
           co_await (*window)->reader.find_written_ranges_by_leaf(part, source);
       CO_RETURN_IF_ERROR(written);
       std::ranges::copy(subtract_ranges(Ranges(1, part), (*window)->verified_ranges),
+                        std::back_inserter(written->lost));
+      std::ranges::copy(list_unverified_leaf_ranges(**window, part),
                         std::back_inserter(written->lost));
       for (const auto list :
            {&WrittenRanges::allocated, &WrittenRanges::zeroed, &WrittenRanges::lost}) {
@@ -170,14 +166,8 @@ class OpenRemainingVolume final : public ReadOnlyVolume {
 
   // The checkpoint still lists the stripes that its lost leaves referred to.
   void replace_tree_by_summaries() {
-    LoadedCommitRecord loaded;
-    for (const StripeDescriptor& stripe : parts_.checkpoint.live_stripes) {
-      if (stripe.has_data()) {
-        loaded.record.added_stripes.push_back(
-            {stripe, PageBitmap::create_full(stripe.data_page_count)});
-      }
-    }
-    parts_.chain.records.insert(parts_.chain.records.begin(), std::move(loaded));
+    parts_.chain.records.insert(parts_.chain.records.begin(),
+                                make_checkpoint_record(parts_.checkpoint));
     has_lost_part_ = true;
     context_.tree = std::make_shared<MapTree>(MapTree{.catalog = context_.tree->catalog});
   }
@@ -195,22 +185,110 @@ class OpenRemainingVolume final : public ReadOnlyVolume {
                                : GenerationSet{{kBaseGeneration, kFirstGeneration + 1}};
   }
 
-  // The result has `block`, and stays valid when another window replaces it.
-  Future<Result<std::shared_ptr<MapWindow>>> get_window(std::uint64_t block) {
+  // The result has the first block of `range`, and stays valid when another window replaces it.
+  Future<Result<std::shared_ptr<MapWindow>>> get_window(BlockRange range) {
     const Semaphore::Permit permit = co_await window_mutex_.acquire();
-    if (!window_ || !window_->range.overlaps({block, 1})) {
+    while (true) {
+      if (!window_ || !window_->range.overlaps({range.first, 1})) {
+        window_.reset();
+        Result<std::shared_ptr<MapWindow>> window = co_await load_window(range.first);
+        CO_RETURN_IF_ERROR(window);
+        window_ = *std::move(window);
+      }
+      if (has_read_all_leaves_) {
+        co_return window_;
+      }
+      const ReadSource source{*store_, generations_};
+      const Result<WrittenRanges> lookup =
+          co_await window_->reader.find_written_ranges(window_->range.intersect(range), source);
+      if (lookup.get_status().get_code() != ErrorCode::kCorruption) {
+        CO_RETURN_IF_ERROR(lookup);
+        co_return window_;
+      }
+      const Status status = co_await load_lost_leaves();
+      CO_RETURN_IF_ERROR(status);
       window_.reset();
-      Result<std::shared_ptr<MapWindow>> window = co_await load_window(block);
-      CO_RETURN_IF_ERROR(window);
-      window_ = *std::move(window);
     }
-    co_return window_;
+  }
+
+  Future<Status> load_lost_leaves() {
+    if (options_.root) {
+      const Result<proto::Root> root = co_await root_register_->read_root();
+      CO_RETURN_IF_ERROR(root);
+      if (decode_stripe_id(root->checkpoint().id()) !=
+          decode_stripe_id(options_.root->checkpoint().id())) {
+        co_return make_error(ErrorCode::kConflict, "volume_id={} has a new checkpoint",
+                             options_.volume_id);
+      }
+    }
+    COUNT_PROBE("stripe_volume.lost_leaves_searched");
+    Result<std::vector<LostLeaf>> leaves = co_await find_lost_leaves(context_);
+    CO_RETURN_IF_ERROR(leaves);
+    lost_leaves_ = *std::move(leaves);
+    has_read_all_leaves_ = true;
+    co_return Status();
+  }
+
+  // Gives the window a tree whose deferred entries stand for the lost leaves.
+  Future<Status> replace_lost_leaves(MapWindow& window) {
+    std::vector<LoadedCommitRecord> records(1, make_checkpoint_record(parts_.checkpoint));
+    Status status = co_await remove_dead_pages(context_, records.front().record);
+    CO_RETURN_IF_ERROR(status);
+    const auto apply_entries = [&](const LoadedCommitRecord& /*loaded*/,
+                                   const Result<std::vector<MapEntry>>& entries) {
+      for (const MapEntry& entry :
+           entries.is_ok() ? std::span(*entries) : std::span<const MapEntry>()) {
+        const std::span<const LostLeaf> leaves =
+            select_lost_leaves(lost_leaves_, entry.get_range());
+        if (!leaves.empty() && entry.generation <= leaves.front().max_generation) {
+          window.assign_entry(entry);
+        }
+      }
+      window.limit_memory(options_.max_entry_bytes);
+    };
+    Future<Status> visit = visit_record_entries(context_, records, apply_entries);
+    status = co_await visit;
+    CO_RETURN_IF_ERROR(status);
+    const auto tree = std::make_shared<MapTree>(*context_.tree);
+    std::erase_if(tree->leaves, [this](const PageReference& page) {
+      return !select_lost_leaves(lost_leaves_, {page.get_first_block(), 1}).empty();
+    });
+    tree->deferred = std::exchange(window.context.frozen, {});
+    co_await apply_overlay(context_.loop, context_.tree->deferred, tree->deferred);
+    window.context.tree = tree;
+    co_return Status();
+  }
+
+  // Only a leaf has the discards, so its blocks are verified only by an entry that hides all of
+  // its.
+  Ranges list_unverified_leaf_ranges(const MapWindow& window, BlockRange range) const {
+    Ranges unverified;
+    for (const LostLeaf& leaf : select_lost_leaves(lost_leaves_, range)) {
+      const BlockRange part = leaf.range.intersect(range);
+      const std::uint64_t min_generation =
+          std::min<std::uint64_t>(leaf.max_generation, generations_->back().get_end() - 1);
+      std::vector<MapEntry> entries = window.context.frozen.list_entries(part);
+      context_.tree->deferred.append_entries(part, entries);
+      Ranges verified;
+      for (const MapEntry& entry : list_visible_entries(entries, *generations_)) {
+        if (entry.generation >= min_generation) {
+          verified.push_back(entry.get_range());
+        }
+      }
+      std::ranges::copy(subtract_ranges(Ranges(1, part), verified), std::back_inserter(unverified));
+    }
+    return unverified;
   }
 
   // One pass yields the entries and the verified ranges, so no loss can fall between the two.
   Future<Result<std::shared_ptr<MapWindow>>> load_window(std::uint64_t first_block) {
     const auto window = std::make_shared<MapWindow>(
         context_, BlockRange{first_block, kAllBlocks.count - first_block});
+    window->context.tree = context_.tree;
+    if (!lost_leaves_.empty()) {
+      const Status status = co_await replace_lost_leaves(*window);
+      CO_RETURN_IF_ERROR(status);
+    }
     const std::span<const LoadedCommitRecord> records = parts_.chain.records;
     const std::span<const LoadedCommitRecord> named_records = records.last(named_record_count_);
     const Generation named_generation = find_checkpoint_generation(context_.root, named_records);
@@ -232,16 +310,13 @@ class OpenRemainingVolume final : public ReadOnlyVolume {
           verified.push_back(entry.get_range());
         }
       }
-      if (window->context.frozen.get_memory_bytes() > options_.max_entry_bytes) {
-        window->shrink_range();
-      }
+      window->limit_memory(options_.max_entry_bytes);
     };
     Future<Status> visit = visit_record_entries(context_, records, apply_entries);
     const Status status = co_await visit;
     CO_RETURN_IF_ERROR(status);
     window->verified_ranges = merge_ranges(std::move(verified));
     add_stripe_pointers(window->context, parts_);
-    window->context.tree = context_.tree;
     window->context.set_catalog(context_.catalog);
     window->context.update_memory_usage();
     co_return window;
@@ -253,7 +328,9 @@ class OpenRemainingVolume final : public ReadOnlyVolume {
   VolumeContext context_;
   MapParts parts_;  // Its chain starts with the records that only the search has found.
   std::size_t named_record_count_ = 0;
-  bool has_lost_part_ = false;  // Before the named records.
+  bool has_lost_part_ = false;        // Before the named records.
+  bool has_read_all_leaves_ = false;  // That follows the first failed lookup.
+  std::vector<LostLeaf> lost_leaves_;
   std::shared_ptr<const GenerationSet> generations_;
   Semaphore window_mutex_{1};
   std::shared_ptr<MapWindow> window_;

@@ -31,6 +31,8 @@ struct RemainingVolume {
 //
 // WrittenRanges::lost also has the *unverified* blocks, allocated or not. A lost commit may have
 // written, discarded or reverted any block, so only those that a later commit wrote are verified.
+// The same holds for the blocks of a lost leaf. An operation fails with kConflict if a later
+// checkpoint may have deleted a leaf instead.
 Future<Result<RemainingVolume>> open_remaining_volume(EventLoop& loop,
                                                       std::unique_ptr<StripeStore> store,
                                                       std::unique_ptr<RootRegister> root_register,

@@ -30,8 +30,8 @@ Status create_durable_directory(const fs::path& path) {
 // where an object would be neither stored nor proven absent.
 class DirectoryStore final : public ObjectStore {
  public:
-  DirectoryStore(const fs::path& root, TimePoint deadline)
-      : root_((root / "").parent_path()), deadline_(deadline) {}
+  DirectoryStore(const fs::path& root, Deadline deadline)
+      : root_((root / "").parent_path()), deadline_(std::move(deadline)) {}
 
   Result<std::string> read_object(const std::string& key) override {
     return run_in_root([&] { return read_file(key); });
@@ -158,21 +158,22 @@ class DirectoryStore final : public ObjectStore {
   }
 
   Status check_deadline() const {
-    if (std::chrono::steady_clock::now() >= deadline_) {
+    if (deadline_.get_remaining_time() <= Duration::zero()) {
       return {ErrorCode::kTimeout, "the command exceeds --timeout; repeat it"};
     }
     return {};
   }
 
   fs::path root_;
-  TimePoint deadline_;
+  Deadline deadline_;
   std::mutex mutex_;  // Guards the next one.
   FileDescriptor root_descriptor_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<ObjectStore>> open_object_store(std::string_view url, TimePoint deadline) {
+Result<std::unique_ptr<ObjectStore>> open_object_store(std::string_view url,
+                                                       const Deadline& deadline) {
   if (url.starts_with("file:///")) {
     return std::make_unique<DirectoryStore>(url.substr(std::string_view("file://").size()),
                                             deadline);

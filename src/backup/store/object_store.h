@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "backup/store/deadline.h"
 #include "base/status.h"
 #include "base/types.h"
 #include "io/atomic_file.h"
@@ -28,8 +29,9 @@ class ObjectStore {
                               ExistingFile existing_object) = 0;
   // Succeeds if it does not exist.
   virtual Status delete_object(const std::string& key) = 0;
-  // `directory` ends with a slash, and has no subdirectories. The results omit it. An overloaded
-  // server may omit objects, so only read_object() shows that one does not exist.
+  // `directory` ends with a slash. The results omit it, and have either the name or the objects of
+  // each subdirectory. An overloaded server may omit objects, so only read_object() shows that one
+  // does not exist.
   virtual Result<std::vector<std::string>> list_objects(const std::string& directory) = 0;
   // How many writes were sent without a definite answer. Each may take effect at any later time,
   // even if its call was retried and has succeeded. So may a deletion.
@@ -41,7 +43,8 @@ class ObjectStore {
 };
 
 // `url` is file:///PATH or s3://BUCKET[/PREFIX]. Calls after `deadline` fail with kTimeout.
-Result<std::unique_ptr<ObjectStore>> open_object_store(std::string_view url, TimePoint deadline);
+Result<std::unique_ptr<ObjectStore>> open_object_store(std::string_view url,
+                                                       const Deadline& deadline);
 
 struct S3Options {
   // It doubles at each expiry, because buffers on the path hide the progress of a slow upload.
@@ -50,7 +53,8 @@ struct S3Options {
 };
 
 // `location` is BUCKET[/PREFIX]. The AWS_ environment variables give the server and credentials.
-Result<std::unique_ptr<ObjectStore>> open_s3_store(std::string_view location, TimePoint deadline,
+Result<std::unique_ptr<ObjectStore>> open_s3_store(std::string_view location,
+                                                   const Deadline& deadline,
                                                    const S3Options& options = {});
 
 }  // namespace twinblk::backup

@@ -62,10 +62,10 @@ class S3Store final : public ObjectStore {
  public:
   // `base_request` has the bucket's URL.
   S3Store(HttpRequest base_request, S3Credentials credentials, std::string prefix,
-          TimePoint deadline, const S3Options& options)
+          Deadline deadline, const S3Options& options)
       : base_request_(std::move(base_request)),
         prefix_(std::move(prefix)),
-        deadline_(deadline),
+        deadline_(std::move(deadline)),
         options_(options),
         credentials_(std::move(credentials)) {}
 
@@ -157,7 +157,7 @@ class S3Store final : public ObjectStore {
       request.headers.push_back("x-amz-security-token: " + credentials.session_token);
     }
     for (int redirect_count = 0;; ++redirect_count) {
-      request.timeout = deadline_ - std::chrono::steady_clock::now();
+      request.timeout = deadline_.get_remaining_time();
       Result<HttpResponse> response = client.send_request(request);
       RETURN_IF_ERROR(response);
       has_answered_ = true;
@@ -189,7 +189,7 @@ class S3Store final : public ObjectStore {
       const Duration delay =
           std::max(backoff.take_delay(), response.is_ok() ? response->retry_delay : Duration());
       if (!is_transient || (attempt_count >= kSilentAttemptCount && !has_answered_) ||
-          std::chrono::steady_clock::now() + delay >= deadline_) {
+          delay >= deadline_.get_remaining_time()) {
         return status;
       }
       if (attempt_count == kSilentAttemptCount) {
@@ -201,7 +201,7 @@ class S3Store final : public ObjectStore {
 
   HttpRequest base_request_;
   std::string prefix_;  // Empty, or it ends with a slash.
-  TimePoint deadline_;
+  Deadline deadline_;
   S3Options options_;
   std::atomic<std::uint64_t> unanswered_write_count_ = 0;
   std::atomic<bool> has_answered_ = false;
@@ -211,7 +211,8 @@ class S3Store final : public ObjectStore {
 
 }  // namespace
 
-Result<std::unique_ptr<ObjectStore>> open_s3_store(std::string_view location, TimePoint deadline,
+Result<std::unique_ptr<ObjectStore>> open_s3_store(std::string_view location,
+                                                   const Deadline& deadline,
                                                    const S3Options& options) {
   std::string bucket;
   std::string prefix;

@@ -33,8 +33,7 @@ class S3StoreTest : public testing::Test {
 
   // `respond` gets the index of each request.
   void start_server(const std::function<Response(std::size_t)>& respond) {
-    store_ = *open_s3_store("bucket", std::chrono::steady_clock::now() + 20s,
-                            {.stall_timeout = 2s, .max_retry_delay = 1ms});
+    store_ = *open_s3_store("bucket", Deadline(20s), {.stall_timeout = 2s, .max_retry_delay = 1ms});
     server_ = std::jthread([this, respond](const std::stop_token& stop_token) {
       while (!stop_token.stop_requested()) {
         if (pollfd request{.fd = listener_.get(), .events = POLLIN}; poll(&request, 1, 10) > 0) {

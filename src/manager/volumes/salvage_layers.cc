@@ -105,14 +105,19 @@ struct LayerStack final : SalvageLayer {
 
 class LayerOpener {
  public:
-  LayerOpener(ManagerContext& context, const proto::VolumeRecord& payer)
+  LayerOpener(ManagerContext& context, const proto::VolumeRecord& payer,
+              bool replaces_lost_leaves = false)
       : context_(context),
         access_(context.volume_roots->get_snapshot_access()),
-        payer_{VolumeId{kRemainingStateId}, payer.paid_iops(), payer.weight()} {}
+        payer_{VolumeId{kRemainingStateId}, payer.paid_iops(), payer.weight()},
+        replaces_lost_leaves_(replaces_lost_leaves) {}
 
   Future<Result<SalvageLayers>> open_parent(std::uint64_t clone_id, SnapshotAddress address) {
     if (++layer_count_ > kMaxLayerCount) {
       co_return make_error(ErrorCode::kCorruption, "volume_id={} is its own ancestor", clone_id);
+    }
+    if (replaces_lost_leaves_) {
+      co_return co_await open_remaining_parent(clone_id, address);
     }
     const std::shared_ptr<LayeredVolume> chain = open_snapshot(context_, address);
     chain->set_rate({payer_.paid_iops, payer_.weight});
@@ -137,7 +142,13 @@ class LayerOpener {
       co_return co_await add_lower_layers(std::move(own), root, /*is_damaged=*/false);
     }
     COUNT_PROBE("manager.damaged_ancestor_salvaged");
-    const Result<proto::Root> root = co_await layer->root_register->read_root();
+    co_return co_await open_remaining_parent(clone_id, address);
+  }
+
+  Future<Result<SalvageLayers>> open_remaining_parent(std::uint64_t clone_id,
+                                                      SnapshotAddress address) {
+    const auto root_register = open_root_register(address);
+    const Result<proto::Root> root = co_await root_register->read_root();
     stripe::RemainingVolumeOptions remaining{.snapshot_id = address.snapshot_id,
                                              .generations = list_parent_generations(clone_id)};
     if (root.get_status().get_code() != ErrorCode::kRefused) {
@@ -222,6 +233,7 @@ class LayerOpener {
   ManagerContext& context_;
   SnapshotAccess& access_;
   const ReadPayer payer_;
+  const bool replaces_lost_leaves_;
   std::size_t layer_count_ = 0;
 };
 
@@ -242,6 +254,12 @@ Future<Result<SalvageLayers>> open_source_layers(ManagerContext& context,
 Future<Result<SalvageLayers>> open_parent_layers(ManagerContext& context,
                                                  proto::VolumeRecord target) {
   LayerOpener opener(context, target);
+  co_return co_await opener.open_parent(target.id(), decode_snapshot_address(target.parent()));
+}
+
+Future<Result<SalvageLayers>> open_remaining_parent_layers(ManagerContext& context,
+                                                           proto::VolumeRecord target) {
+  LayerOpener opener(context, target, /*replaces_lost_leaves=*/true);
   co_return co_await opener.open_parent(target.id(), decode_snapshot_address(target.parent()));
 }
 

@@ -26,5 +26,8 @@ Future<Result<SalvageLayers>> open_source_layers(ManagerContext& context,
 // Opens the parent snapshot of `target`, and reads it at the rate of `target`.
 Future<Result<SalvageLayers>> open_parent_layers(ManagerContext& context,
                                                  proto::VolumeRecord target);
+// The same through stripe::open_remaining_volume() for every layer, which replaces lost leaves.
+Future<Result<SalvageLayers>> open_remaining_parent_layers(ManagerContext& context,
+                                                           proto::VolumeRecord target);
 
 }  // namespace twinblk

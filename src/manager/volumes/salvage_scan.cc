@@ -1,6 +1,7 @@
 #include "manager/volumes/salvage_scan.h"
 
 #include <algorithm>
+#include <iterator>
 #include <memory>
 #include <optional>
 #include <set>
@@ -299,10 +300,48 @@ class SalvageScan {
     co_return state.get_status();
   }
 
+  // Adds to `extents` what the stripes have of the `unreadable` blocks whose leaves are lost.
+  Future<Status> read_blocks_of_lost_leaves(BlockRange batch, const Ranges& unreadable,
+                                            std::vector<Extent>& extents) {
+    if (!remaining_parent_) {
+      const auto layers = co_await open_remaining_parent_layers(context_, target_);
+      CO_RETURN_IF_ERROR(layers);
+      remaining_parent_ = layers->volume;
+    }
+    const Result<WrittenRanges> written = co_await remaining_parent_->find_written_ranges(batch);
+    CO_RETURN_IF_ERROR(written);
+    const Ranges ranges =
+        subtract_ranges(unreadable, subtract_ranges(Ranges(1, batch), written->lost));
+    std::vector<Extent> found;
+    for (const BlockRange range : ranges) {
+      const Result<Ranges> lost = co_await find_unreadable_ranges(*remaining_parent_, range, found);
+      CO_RETURN_IF_ERROR(lost);
+    }
+    std::ranges::move(found, std::back_inserter(extents));
+    co_return Status();
+  }
+
+  // The blocks stay listed, and are zeroed if this finds nothing.
+  Future<Status> recover_blocks(BlockRange batch, const Ranges& unreadable,
+                                std::vector<Extent>& extents) {
+    while (true) {
+      const Status status = co_await read_blocks_of_lost_leaves(batch, unreadable, extents);
+      // The source may be attached, and write checkpoints.
+      if (status.get_code() != ErrorCode::kConflict) {
+        co_return status.get_code() == ErrorCode::kCorruption ? Status() : status;
+      }
+      remaining_parent_.reset();
+    }
+  }
+
   Future<Status> scan_batch(BlockRange batch) {
     std::vector<Extent> extents;
     Result<Ranges> unreadable = co_await find_unreadable_ranges(*source_.volume, batch, extents);
     CO_RETURN_IF_ERROR(unreadable);
+    if (!source_.is_damaged && !unreadable->empty()) {
+      const Status status = co_await recover_blocks(batch, *unreadable, extents);
+      CO_RETURN_IF_ERROR(status);
+    }
     Future<Status> commit = remaining_ ? copy_batch(batch, std::move(extents), *unreadable)
                                        : replace_blocks(batch, std::move(extents), *unreadable);
     const Status status = co_await commit;
@@ -327,7 +366,8 @@ class SalvageScan {
   proto::VolumeRecord& target_;
   std::optional<RemainingContents> remaining_;
   SalvageLayers source_;
-  Ranges unverified_ranges_;  // Of the current region.
+  std::shared_ptr<BackendVolume> remaining_parent_;  // Opened at the first unreadable block.
+  Ranges unverified_ranges_;                         // Of the current region.
   std::unique_ptr<stripe::RootRegister> root_register_;
   std::unique_ptr<stripe::PacedStripeStore> store_;
   std::unique_ptr<stripe::StripeVolume> writer_;

@@ -16,7 +16,6 @@ from typing import Any
 
 import pytest
 
-from known_bugs import expect_known_bug
 from local_cluster import BINARY, GIB, KIB, MIB, LocalCluster, Volume, wait_until
 from nbd_client import connect_nbd, verify_bytes, write_bytes
 from programs import get_program_path
@@ -40,10 +39,11 @@ class Repository:
     def get_error(self, *arguments: object) -> str:
         return self.cluster.run("backup", *arguments, *self.options, expected_exit_code=1).stderr
 
-    def start_command(self, *arguments: str) -> subprocess.Popen[bytes]:
+    def start_command(self, *arguments: str,
+                      timeout_seconds: int = 300) -> subprocess.Popen[bytes]:
         return subprocess.Popen(
             [str(BINARY), "backup", *arguments, *self.options, "--config", str(self.cluster.config),
-             "--timeout", "300"])
+             "--timeout", str(timeout_seconds)])
 
     def create_backup(self, name: str) -> Any:
         self.cluster.run("snapshot", "create", name)
@@ -278,11 +278,14 @@ def test_restore_survives_its_host_and_resumes_after_a_kill(
     volume.detach()
     repository.create_backup("vm@a")
     # The restore reads the indexes in order, so pipes in their place control its progress.
-    indexes = {path: path.read_bytes() for path in repository.path.glob("data/*/*")
-               if path.stat().st_size < KIB}
-    for path in indexes:
-        path.unlink()
-        os.mkfifo(path)
+    indexes: dict[Path, bytes] = {}
+
+    def create_pipes() -> None:
+        indexes.update({path: path.read_bytes() for path in repository.path.glob("data/*/*")
+                        if path.stat().st_size < KIB})
+        for path in indexes:
+            path.unlink()
+            os.mkfifo(path)
 
     def replace_pipe(path: Path) -> None:
         path.unlink()
@@ -300,7 +303,9 @@ def test_restore_survives_its_host_and_resumes_after_a_kill(
             return True
         return False
 
-    with repository.start_command("restore", "vm@a", "--to", "vm-a", "--iops", "1000") as process:
+    create_pipes()
+    arguments = ("restore", "vm@a", "--to", "vm-a", "--iops", "1000")
+    with repository.start_command(*arguments) as process:
         try:
             wait_until(lambda: supply_next_index() and len(indexes) == 20, "4 regions are read")
             cursor_time = time.monotonic() + CURSOR_INTERVAL_SECONDS
@@ -324,14 +329,20 @@ def test_restore_survives_its_host_and_resumes_after_a_kill(
         erase_encrypted_blocks(cluster)
     if has_short_timeout:
         cluster.wait_until_healthy()
-        result = repository.run_json(
-            "restore", "vm@a", "--to", "vm-a", "--iops", 1000, "--timeout", 39)
-        with expect_known_bug("restore_with_a_short_timeout_skips_its_check"):
-            assert result["copied_bytes"] == 24 * 4 * KIB
-        return
-
-    copied_bytes = repository.verify_restore("vm@a", blocks[0])["copied_bytes"]
-    assert copied_bytes == 24 * 4 * KIB if is_stored_part_lost else 0 < copied_bytes < 24 * 4 * KIB
+        create_pipes()
+        # The second copy takes longer than --timeout, and makes progress throughout.
+        with repository.start_command(*arguments, timeout_seconds=20) as process:
+            try:
+                while indexes:
+                    wait_until(supply_next_index, "the restore reads the next index")
+                    time.sleep(0.9)
+                assert process.wait() == 0
+            finally:
+                process.kill()
+    else:
+        copied_bytes = repository.verify_restore("vm@a", blocks[0])["copied_bytes"]
+        assert (copied_bytes == 24 * 4 * KIB if is_stored_part_lost
+                else 0 < copied_bytes < 24 * 4 * KIB)
     uri = Volume(cluster, "vm-a").attach("host1").nbd_uri
     for index, block in enumerate(blocks):
         verify_bytes(uri, block, index * GIB)

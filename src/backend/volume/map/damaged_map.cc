@@ -4,30 +4,68 @@
 #include <utility>
 
 #include "backend/api/layered_volume.h"
+#include "backend/volume/map/stripe_search.h"
 #include "base/probe.h"
 
 namespace twinblk::stripe {
 namespace {
 
+Generation find_generation_after_snapshots(const proto::SnapshotCatalog& catalog) {
+  const auto& snapshots = catalog.snapshots();
+  return snapshots.empty() ? kBaseGeneration : snapshots.rbegin()->generation() + 1;
+}
+
 // Returns the lowest generation that may lack an entry. A snapshot below it is exact.
-Generation find_inexact_generation(const proto::Root& root, const Checkpoint& checkpoint,
-                                   const RecordChain& chain, const ReplayedEntries& entries) {
+// `preceding_catalog` is from before any lost record.
+Generation find_inexact_generation(const proto::Root& root, const MapParts& parts,
+                                   const proto::SnapshotCatalog& preceding_catalog,
+                                   const ReplayedEntries& entries) {
+  const RecordChain& chain = parts.chain;
   // Flattening adds entries below every snapshot, which only the lower layer can replace.
   if ((!chain.status.is_ok() || entries.first_incomplete_generation == kBaseGeneration) &&
       (!root.has_checkpoint_layer_features() ||
        root.checkpoint_layer_features() != get_layer_features(root))) {
     return kBaseGeneration;
   }
-  if (chain.status.is_ok() && entries.first_incomplete_generation != kBaseGeneration) {
-    return entries.first_incomplete_generation;
+  if (entries.first_incomplete_generation == kBaseGeneration) {
+    return find_generation_after_snapshots(parts.checkpoint.catalog);
   }
-  const auto& snapshots = checkpoint.catalog.snapshots();
-  return snapshots.empty() ? kBaseGeneration : snapshots.rbegin()->generation() + 1;
+  return chain.status.is_ok() ? entries.first_incomplete_generation
+                              : std::min(entries.first_incomplete_generation,
+                                         find_generation_after_snapshots(preceding_catalog));
 }
 
-Future<Status> load_named_parts(VolumeContext& context, bool is_remaining_state) {
-  const Result<MapParts> parts = co_await read_named_parts(context);
+// Adds the records between the checkpoint and the lost record, if only they can have the snapshot.
+// Returns the catalog after them.
+Future<proto::SnapshotCatalog> add_preceding_records(VolumeContext& context,
+                                                     std::uint64_t snapshot_id, MapParts& parts) {
+  std::vector<LoadedCommitRecord>& records = parts.chain.records;
+  const auto adds_snapshot = [snapshot_id](const LoadedCommitRecord& loaded) {
+    return std::ranges::count(loaded.record.changes.added_snapshot_ids(), snapshot_id) > 0;
+  };
+  if (snapshot_id == kRemainingStateId || parts.is_checkpoint_lost || parts.chain.status.is_ok() ||
+      find_snapshot(parts.checkpoint.catalog, snapshot_id) != nullptr ||
+      std::ranges::any_of(records, adds_snapshot)) {
+    co_return parts.checkpoint.catalog;
+  }
+  const Result<std::vector<LoadedCommitRecord>> found = co_await search_preceding_records(
+      context.store, parts.checkpoint, records, find_last_lost_id(context.root, parts));
+  // After an error the snapshot is unreadable, until a later load succeeds.
+  if (!found.is_ok()) {
+    co_return parts.checkpoint.catalog;
+  }
+  records.insert(records.begin(), found->begin(), found->end());
+  const MapParts preceding_parts{.checkpoint = {.catalog = parts.checkpoint.catalog},
+                                 .chain = {*found}};
+  co_return derive_catalog(preceding_parts);
+}
+
+Future<Status> load_parts(VolumeContext& context, std::uint64_t snapshot_id) {
+  const bool is_remaining_state = snapshot_id == kRemainingStateId;
+  Result<MapParts> parts = co_await read_named_parts(context);
   CO_RETURN_IF_ERROR(parts);
+  const proto::SnapshotCatalog preceding_catalog =
+      co_await add_preceding_records(context, snapshot_id, *parts);
   const proto::Root& root = context.root;
   const auto& [checkpoint, is_checkpoint_lost, chain] = *parts;
   Overlay base;
@@ -47,7 +85,7 @@ Future<Status> load_named_parts(VolumeContext& context, bool is_remaining_state)
   const Generation inexact_generation =
       is_checkpoint_lost || is_remaining_state
           ? kBaseGeneration
-          : find_inexact_generation(root, checkpoint, chain, entries);
+          : find_inexact_generation(root, *parts, preceding_catalog, entries);
   while (!catalog->snapshots().empty() &&
          catalog->snapshots().rbegin()->generation() >= inexact_generation) {
     catalog->mutable_snapshots()->RemoveLast();
@@ -122,12 +160,24 @@ void add_stripe_pointers(VolumeContext& context, const MapParts& parts) {
   }
 }
 
-Future<Status> load_damaged_map(VolumeContext& context) {
-  return load_named_parts(context, /*is_remaining_state=*/false);
+StripeId find_last_lost_id(const proto::Root& root, const MapParts& parts) {
+  if (const std::vector<LoadedCommitRecord>& records = parts.chain.records; !records.empty()) {
+    const std::optional<StoredStripe>& predecessor = records.front().record.predecessor;
+    if (predecessor) {
+      return predecessor->pointer.id;
+    }
+  } else if (const std::optional<StoredStripe> last_commit = get_last_commit(root)) {
+    return last_commit->pointer.id;
+  }
+  return decode_stripe_id(root.checkpoint().id());
+}
+
+Future<Status> load_damaged_map(VolumeContext& context, std::uint64_t snapshot_id) {
+  return load_parts(context, snapshot_id);
 }
 
 Future<Status> load_remaining_state(VolumeContext& context) {
-  return load_named_parts(context, /*is_remaining_state=*/true);
+  return load_parts(context, kRemainingStateId);
 }
 
 }  // namespace twinblk::stripe

@@ -166,6 +166,18 @@ class RecordCollector {
   std::vector<LoadedCommitRecord> output_;
 };
 
+// Returns the stripe that ends in the record. It is written after the others.
+StripeId get_record_id(const LoadedCommitRecord& loaded) {
+  StripeId id;
+  for (const StoredStripe& stripe : loaded.record_stripes) {
+    id = std::max(id, stripe.pointer.id);
+  }
+  for (const AddedStripe& stripe : loaded.record.added_stripes) {
+    id = std::max(id, stripe.descriptor.stored.pointer.id);
+  }
+  return id;
+}
+
 }  // namespace
 
 Future<Result<std::optional<Checkpoint>>> search_checkpoint(StripeStore& store) {
@@ -197,6 +209,40 @@ Future<Result<std::vector<LoadedCommitRecord>>> search_records(
   CO_RETURN_IF_ERROR(status);
   co_return collector.take_records(/*ends_in_gap=*/last_id ||
                                    collector.get_last_sequence() < destaged_sequence);
+}
+
+// A record names only a committed predecessor. The last one has no such proof, and a holder may
+// have ended before it committed that. But the holder of the lost record had not, and a holder
+// repeats a failed record with the same blocks and snapshots.
+Future<Result<std::vector<LoadedCommitRecord>>> search_preceding_records(
+    StripeStore& store, const Checkpoint& checkpoint, std::vector<LoadedCommitRecord> known_records,
+    StripeId lost_id) {
+  Result<std::vector<LoadedCommitRecord>> found =
+      co_await search_records(store, checkpoint, std::move(known_records), lost_id, Sequence{});
+  CO_RETURN_IF_ERROR(found);
+  std::vector<LoadedCommitRecord> records;
+  bool is_last_replaced = false;
+  for (LoadedCommitRecord& loaded : *found) {
+    if (loaded.record.number != checkpoint.record_number + records.size() + 1 ||
+        get_record_id(loaded) >= lost_id) {
+      break;
+    }
+    const std::optional<StoredStripe>& predecessor = loaded.record.predecessor;
+    is_last_replaced = !records.empty() &&
+                       (!predecessor || predecessor->pointer.id != get_record_id(records.back()));
+    if (is_last_replaced) {
+      break;
+    }
+    records.push_back(std::move(loaded));
+  }
+  if (!records.empty()) {
+    const StripeId last_id = get_record_id(records.back());
+    if (is_last_replaced || last_id.epoch != lost_id.epoch ||
+        last_id.writer_id != lost_id.writer_id) {
+      records.pop_back();
+    }
+  }
+  co_return std::move(records);
 }
 
 }  // namespace twinblk::stripe

@@ -21,4 +21,10 @@ Future<Result<std::vector<LoadedCommitRecord>>> search_records(
     StripeStore& store, const Checkpoint& checkpoint, std::vector<LoadedCommitRecord> known_records,
     std::optional<StripeId> last_id, Sequence destaged_sequence);
 
+// Returns the consecutive records after `checkpoint` that are proven to precede the lost record
+// `lost_id`, oldest first. `known_records` follow that one.
+Future<Result<std::vector<LoadedCommitRecord>>> search_preceding_records(
+    StripeStore& store, const Checkpoint& checkpoint, std::vector<LoadedCommitRecord> known_records,
+    StripeId lost_id);
+
 }  // namespace twinblk::stripe

@@ -5,7 +5,6 @@
 #include "backend/volume/remaining_volume.h"
 #include "backend/volume/tests/snapshot_fixture.h"
 #include "base/block_ranges.h"
-#include "support/checkers/targets/target_check.h"
 
 namespace twinblk::stripe {
 namespace {
@@ -196,6 +195,53 @@ TEST_F(DamagedMapTest, LostRecordSparesOnlyTheSnapshotsOfTheCheckpoint) {
   EXPECT_EQ(open_reader(2).get_status().get_code(), ErrorCode::kCorruption);
 }
 
+// A crash may leave the record of a snapshot that the next holder takes with other contents.
+TEST_F(DamagedMapTest, SnapshotIsExactOrRefusedWhicheverRecordIsLost) {
+  constexpr BlockRange kRange{0, 200};
+  write_blocks(kRange, 1);
+  auto& random = simulator.get_random();
+  std::map<std::uint64_t, Values> snapshots;
+  int readable_count = 0;
+  for (std::uint64_t value = 2; value < 14; ++value) {
+    write_blocks({random.generate_between(0, 99), random.generate_between(1, 100)}, value);
+    const std::optional<proto::Root> root = storage.root;
+    take_snapshot(value);
+    if (value % 3 == 0) {
+      holder.reset();
+      storage.root = root;
+      open_volume();
+      write_blocks({0, 10}, 100 + value);
+      take_snapshot(value);
+    }
+    snapshots[value] = read_values(kRange);
+  }
+  holder.reset();
+  for (auto& [id, stripe] : storage.stripes) {
+    stripe.unreadable_pages.insert(static_cast<std::uint32_t>(stripe.pages.size() - 1));
+    for (const auto& [snapshot_id, expected] : snapshots) {
+      const auto reader = open_reader(snapshot_id);
+      const Result<std::vector<Extent>> extents =
+          reader.is_ok() ? run_operation((*reader)->read(kRange)) : reader.get_status();
+      if (extents.is_ok()) {
+        ASSERT_EQ(decode_values(*extents, kRange), expected) << snapshot_id;
+        ++readable_count;
+      }
+    }
+    stripe.unreadable_pages.clear();
+  }
+  EXPECT_GT(readable_count, 0);
+}
+
+TEST_F(DamagedMapTest, SnapshotInARecordBeforeTheLostOneIsReadable) {
+  write_checkpoint_and_record();
+  take_snapshot(2);
+  write_blocks({51, 1}, 12);
+  holder.reset();
+  lose_last_record();
+  ASSERT_TRUE(open_reader(2).is_ok());
+  EXPECT_THAT(read_snapshot(2, {49, 3}), ElementsAre(10, 11, 11));
+}
+
 // The snapshot would otherwise read zeroes in place of its flattened blocks.
 TEST_F(DamagedMapTest, SnapshotIsUnreadableIfALostRecordMayHaveReplacedItsParent) {
   holder.reset();
@@ -349,12 +395,55 @@ TEST_F(DamagedMapTest, RemainingStateHasTheBlocksOfALostLeaf) {
   ASSERT_NO_FATAL_FAILURE(lose_page(find_first_leaf()));
   holder.reset();
   const std::unique_ptr<BackendVolume> volume = open_remains();
-  int unreadable_count = 0;
   for (std::uint64_t block = 0; block < 4000; ++block) {
-    unreadable_count += run_operation(volume->read({block, 1})).is_ok() ? 0 : 1;
+    ASSERT_TRUE(run_operation(volume->read({block, 1})).is_ok()) << block;
   }
-  expect_at_most("unreadable_block_count", unreadable_count, 0,
-                 ExpectedFailure{.regression_limit = 1002});
+  EXPECT_THAT(read_remains(*volume, {0, 4000}), Each(10));
+}
+
+TEST_F(DamagedMapTest, LostLeafYieldsNoDeadPageAndIsUnverifiedUntilItIsOverwritten) {
+  write_blocks({0, 4000}, 10);
+  write_blocks({5, 1}, 11);
+  stage_extents({Extent{.range = {6, 1}}});
+  commit_extents();
+  release_volume();
+  write_blocks({8, 1}, 12);
+  const Values expected = read_values({7, 3993});
+  ASSERT_NO_FATAL_FAILURE(lose_page(find_first_leaf()));
+  holder.reset();
+  const auto volume = open_remains({.root = storage.root, .max_entry_bytes = 4 * kKiB});
+  EXPECT_THAT(read_remains(*volume, {4, 2}), ElementsAre(10, 11));
+  EXPECT_TRUE(run_operation(volume->read({6, 1}))->front().is_zero());
+  EXPECT_EQ(read_remains(*volume, {7, 3993}), expected);
+  EXPECT_THAT(run_operation(volume->find_written_ranges({0, 100}))->lost,
+              ElementsAre(BlockRange{0, 8}, BlockRange{9, 91}));
+  EXPECT_THAT(run_operation(volume->find_written_ranges({2000, 2000}))->lost, testing::IsEmpty());
+}
+
+// Only the leaf says that the snapshot's version is discarded.
+TEST_F(DamagedMapTest, DiscardedBlockOfALostLeafIsUnverified) {
+  write_blocks({0, 4000}, 10);
+  take_snapshot(1);
+  stage_extents({Extent{.range = {6, 1}}});
+  commit_extents();
+  write_blocks({7, 1}, 11);
+  release_volume();
+  ASSERT_NO_FATAL_FAILURE(lose_page(find_first_leaf()));
+  holder.reset();
+  EXPECT_THAT(clip_ranges(list_unverified_ranges(*open_remains()), {6, 1}), testing::SizeIs(1));
+  EXPECT_THAT(read_remains(*open_remains(), {7, 2}), ElementsAre(11, 10));
+  EXPECT_THAT(read_remains(*open_remains({.root = storage.root, .snapshot_id = 1}), {0, 4000}),
+              Each(10));
+}
+
+TEST_F(DamagedMapTest, LeafThatALaterCheckpointHasDeletedIsNotTakenForLost) {
+  write_blocks({0, 4000}, 10);
+  release_volume();
+  const std::unique_ptr<BackendVolume> volume = open_remains();
+  write_blocks({0, 4000}, 11);
+  release_volume();
+  sweep_stripes();
+  EXPECT_EQ(run_operation(volume->read({0, 4000})).get_status().get_code(), ErrorCode::kConflict);
 }
 
 TEST_F(DamagedMapTest, StripesOfALostLastRecordCountIfTheLogIsTrimmedBeyondTheOthers) {

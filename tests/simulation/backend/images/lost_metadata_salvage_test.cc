@@ -238,12 +238,10 @@ TEST_F(LostMetadataSalvageTest, EverySnapshotBeforeTheLostRecordCanBeAttached) {
   ASSERT_NO_FATAL_FAILURE(corrupt_last_commit_record());
   restart_owner();
   simulator.run_for(20s);
-  int refused_count = 0;
   for (const char* name : {"source@first", "source@second"}) {
-    refused_count += attach_snapshot(name).is_ok() ? 0 : 1;
+    ASSERT_OK(attach_snapshot(name));
+    EXPECT_EQ(read_blocks(name, {0, 64}), 1);
   }
-  expect_at_most("refused_snapshot_count", refused_count, 0,
-                 ExpectedFailure{.regression_limit = 1});
 }
 
 TEST_F(LostMetadataSalvageTest, SnapshotOfALostCheckpointIsRefused) {
@@ -379,6 +377,34 @@ TEST_F(LostMetadataSalvageTest, PageThatIsCorruptOnAllDrivesIsListedWithoutAnAba
   const Result<admin::v1::Volume> copy = salvage_volume();
   ASSERT_OK(copy.get_status());
   EXPECT_EQ(copy->unreadable_bytes(), kBlockSize);
+}
+
+TEST_F(LostMetadataSalvageTest, CopyHasTheBlocksOfALostLeafAndListsThem) {
+  start_cluster({0, 64}, kMiB);
+  write_blocks("source", {11, 1}, 3);
+  write_blocks("source", {12, 1}, 0);
+  write_checkpoint();
+  const SimulatedDevice& device = *cluster->list_nodes(NodeType::kStorage).front()->devices.front();
+  for (const std::uint64_t page : device.get_written_blocks()) {
+    const Buffer bytes = device.get_contents(page * kBlockSize, kBlockSize);
+    if (stripe::decode_leaf(bytes.get_bytes()).is_ok()) {
+      corrupt_pages(compute_block_checksum(bytes.get_bytes()));
+    }
+  }
+  restart_cluster([] {});
+  simulator.run_for(10s);
+  write_blocks("source", {13, 1}, 4);
+  const Result<admin::v1::Volume> copy = salvage_volume();
+  ASSERT_OK(copy.get_status());
+  EXPECT_TRUE(copy->has_outdated_blocks());
+  EXPECT_THAT(list_unreadable_ranges(*copy), ElementsAre(BlockRange{0, 13}, BlockRange{14, 242}));
+  apply_command(&Manager::flatten_volume, "copy");
+  attach_volume("copy", "host1");
+  EXPECT_EQ(read_blocks("copy", {0, 11}), 1);
+  EXPECT_EQ(read_blocks("copy", {11, 1}), 3);
+  EXPECT_EQ(read_blocks("copy", {12, 1}), 0);
+  EXPECT_EQ(read_blocks("copy", {13, 1}), 4);
+  EXPECT_EQ(read_blocks("copy", {14, 50}), 1);
 }
 
 // The lost commit may have overwritten, discarded or reverted the block.
