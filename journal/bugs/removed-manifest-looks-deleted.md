@@ -15,9 +15,6 @@ Confirming the backups of earlier releases afterwards: their programs delete no 
 **Tests.** `RemovedManifestIsDamageUntilItReturns`, `BackupWithoutItsManifestIsReplacedOrDeleted` and
 `VerificationNamesEachChangedTruncatedOrExchangedObject`, which no longer skips the roster. All failed before.
 
-**Limit.** The backups of earlier releases have no such object: `RemovedManifestOfAnEarlierReleaseIsDamage` is an expected failure.
-`backup create --full` replaces one while its snapshot exists.
-
 **Cost.** One more object for each backup, and one more listing for each listing of the manifests. A new backup that the program of
 4020294 deletes is listed as damaged until it is deleted again.
 
@@ -26,9 +23,25 @@ Confirming the backups of earlier releases afterwards: their programs delete no 
 The rejection above was inconsistent: the same cost was already accepted for new backups. Each `backup create` now confirms every complete backup of its
 repository that has no `incomplete/` object, by the creation's own protocol. `CreationConfirmsTheBackupsOfAnEarlierRelease` failed before. It costs three more listings.
 
-The expected failure remains for a manifest that is removed before that. I argued that unreferenced data is no evidence, since a creation that is deleted and killed leaves the same. A second reader (a model)
-refuted that: such a deletion leaves a marker, and a false report is a cost that this file already accepts. The fix that is left to try lets `verify` report, and the collection keep, indexes that
-no manifest or marker explains. Only a backup without objects of its own would stay undetectable.
+That missed a manifest that is removed before. I argued that unreferenced data is no evidence, since a creation that is deleted and killed leaves the same. A second reader (a model)
+refuted that: such a deletion leaves a marker, and a false report is a cost that this file already accepts. The last section has that fix.
 
 A tester of the fixes showed the accepted cost with `previous_deletion_looks_like_damage.py`: once a repository has a new backup, any backup that the program of 4020294 deletes is listed as
 damaged until it is deleted again. That leaves the same objects as a lost manifest of an unchanged snapshot, so the upgrade steps replace those programs together.
+
+No fix can tell the two apart: that program deletes the manifest and the backup's own data, and a fault can remove the same objects. Taking missing indexes, or a missing witness in
+`data/`, as proof of a deletion would hide that loss. The message now names both causes and the command that ends it, and no longer says that the repository is damaged.
+
+## Orphaned indexes
+
+An index of 4020294 is recognizable, since its id hashes only its contents. `verify` reports one that no backup references, and the collection keeps it with its packs. A deletion's marker now lists the
+deleted manifest's indexes, which explains those. A resumed creation of 4020294 leaves an empty marker, so that its former indexes are collected.
+
+**Rejected.** Reporting every unreferenced index: late requests and cancelled creations leave some. A check before the deletion instead of in the collection: it would read a running creation's packs.
+
+**Tests.** `EarlierReleaseTest` replaces the expected failure, whose backup had the ids of this release.
+
+**Cost.** The deletion of an incomplete backup reads its objects once. `verify` lists `data/`, and reports an index that a cancelled or resumed creation of 4020294 has left, until it is removed.
+
+**Limits.** A backup whose indexes all belong to another one too leaves no evidence, and no data of its own. A deletion whose indexes are unknown frees every orphan: one of a damaged backup, of an incomplete
+one of 4020294, from a full repository, or by the program of 4020294.

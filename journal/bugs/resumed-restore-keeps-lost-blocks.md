@@ -12,5 +12,11 @@ interrupted. The repeated command skipped them, and exited with 0.
 **Cost.** A resumed restore first reads its stored part through a manager.
 
 **A bug of the fix.** A tester of the fixes showed with `resumed_restore_times_out_in_check.py` that a check longer than `--timeout` stopped all progress. Half and an eighth of a 10 s timeout still left the copy too little.
-Unless the health is `critical`, the check now gets an eighth of the time, is skipped if that is under 5 s, and may end unfinished. That script passes; the suite has no test of it.
-A loss that the health does not show is missed in that case, which the test's third case shows as an expected failure.
+The next fix gave the check an eighth of the time and let it end unfinished, which brought the first bug back. It also accepted stripes that the check could not reach.
+
+**The final rule.** The stored part is kept only if a complete check finds it consistent, and is otherwise written again. After the check, `--timeout` restarts at each written pack, for the
+cluster and the repository alike, so that copy ends however long it takes. The test's third case was an expected failure, and its copy now outlasts its timeout. Both scripts pass.
+
+**Rejected.** Reading the stored part through the relay host, which would show progress: its caches can hide a loss.
+
+**Cost.** A resumed restore can run longer than `--timeout`. It copies everything again if its check exceeds that, or if stripes are unreachable.

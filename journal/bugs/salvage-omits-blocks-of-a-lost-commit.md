@@ -24,6 +24,6 @@ A lost summary of a relocation changes no contents, and lists only the blocks wh
 
 **Found on the way**, by other seeds of `CopyHasTheCodedStripesOfADestroyedRoot`. Without a root, the stripes after the last surviving record counted as uncommitted. But a record's own stripe is replicated, and often lost
 with the root. They are now copied if the log is trimmed beyond that record. A checkpoint whose index pages were all lost also hid its stripes; their summaries now replace the tree.
-The blocks of a lost leaf, or of one of several index pages, are still zeroed and listed. The test was also wrong: the last 8 of its 200 blocks could become a replicated stripe.
+The blocks of a lost leaf, or of one of several index pages, are in [salvage-zeroes-lost-leaf.md](salvage-zeroes-lost-leaf.md). The test was also wrong: the last 8 of its 200 blocks could become a replicated stripe.
 
 **Leads that were fixed already.** `volume check` and a salvage share no cached map, and a volume with a page that is corrupt on all drives is accepted.

@@ -19,6 +19,7 @@
 namespace twinblk {
 namespace proto {
 class InspectCopyRequest;
+class ListVolumeUnitsRequest;
 class ReadFrozenChunkRequest;
 class ReadImageRequest;
 class ReadRootRequest;
@@ -51,6 +52,7 @@ AccessRequest get_required_access(const Request& request) {
     return {.object_id = request.volume_id(), .lease_epoch = request.lease_epoch()};
   } else {
     return {request.volume_id(), std::is_same_v<Request, proto::VerifyUnitRequest> ||
+                                     std::is_same_v<Request, proto::ListVolumeUnitsRequest> ||
                                      std::is_same_v<Request, proto::ReadFrozenChunkRequest> ||
                                      std::is_same_v<Request, proto::ReadRootRequest> ||
                                      std::is_same_v<Request, proto::ReadUnitRequest>};

@@ -29,6 +29,7 @@ constexpr std::size_t kMaxConcurrentRunCount = 32;
 constexpr Duration kPollInterval = std::chrono::milliseconds(500);
 constexpr Duration kSliceInterval = std::chrono::milliseconds(20);
 constexpr Duration kRunTimeout = std::chrono::seconds(15);
+constexpr Duration kSlotTimeout = std::chrono::seconds(1);
 constexpr Duration kDestageTimeout = std::chrono::seconds(2);
 constexpr std::time_t kRetryDelaySeconds = 30;
 
@@ -149,6 +150,18 @@ Future<bool> wait_for_destaged_successor(AdminServices& services, std::uint64_t 
   co_return false;
 }
 
+// A command that waits for its volume's hosts does not count as a run after kSlotTimeout.
+template <typename Response>
+Future<Status> wait_for_command(EventLoop& loop, Future<Result<Response>> command,
+                                std::size_t& run_count) {
+  Future<> timer = loop.sleep_for(kSlotTimeout);
+  co_await wait_for_any(command, timer);
+  --run_count;
+  const Result<Response> response = co_await command;
+  ++run_count;
+  co_return response.get_status();
+}
+
 // Creates or deletes one snapshot. Returns false if neither is due.
 Future<Result<bool>> run_step(Operation& operation, const Schedule& schedule, ScheduleState& state,
                               std::size_t& run_count) {
@@ -207,8 +220,8 @@ Future<Result<bool>> run_step(Operation& operation, const Schedule& schedule, Sc
     api::CreateSnapshotsRequest request;
     request.add_names(volume_name + "@" + due_name);
     *request.mutable_binding() = binding;
-    const auto created =
-        co_await run_operation(operation.services, try_create_snapshots, request, kRunTimeout);
+    auto creation = run_operation(operation.services, try_create_snapshots, request, kRunTimeout);
+    const Status created = co_await wait_for_command(context.loop, std::move(creation), run_count);
     CO_RETURN_IF_ERROR(created);
     co_return true;
   }
@@ -216,8 +229,8 @@ Future<Result<bool>> run_step(Operation& operation, const Schedule& schedule, Sc
   request.set_name(volume_name + "@" + names.front());
   bind_snapshot(context.cache, make_binding_request(request), binding);
   *request.mutable_binding() = binding;
-  const auto deleted =
-      co_await run_operation(operation.services, try_delete_snapshot, request, kRunTimeout);
+  auto deletion = run_operation(operation.services, try_delete_snapshot, request, kRunTimeout);
+  const Status deleted = co_await wait_for_command(context.loop, std::move(deletion), run_count);
   CO_RETURN_IF_ERROR(deleted);
   co_return true;
 }
@@ -226,7 +239,20 @@ class Scheduler {
  public:
   explicit Scheduler(AdminServices& services) : services_(services), context_(services.context) {}
 
-  Future<> start_due_runs() {
+  // The schedules whose last run has failed have their own slots, so that they delay no others.
+  Future<> poll_schedules(bool selects_failed_schedules) {
+    std::size_t& run_count = selects_failed_schedules ? retry_count_ : run_count_;
+    while (true) {
+      co_await context_.loop.sleep_for(kPollInterval);
+      if (context_.store.check_state().is_ok() &&
+          !(selects_failed_schedules && services_.schedule_failures.empty())) {
+        co_await start_due_runs(selects_failed_schedules, run_count);
+      }
+    }
+  }
+
+ private:
+  Future<> start_due_runs(bool selects_failed_schedules, std::size_t& run_count) {
     std::erase_if(states_, [&](const auto& entry) {
       return entry.second.run.is_ready() && context_.cache.get_entry_revision(entry.first) == 0;
     });
@@ -236,18 +262,20 @@ class Scheduler {
     std::vector<KeyValue> page = replica.list_entries(kScheduleKeyPrefix, "", kPageSize);
     while (!page.empty()) {
       for (const KeyValue& entry : page) {
-        while (run_count_ >= kMaxConcurrentRunCount) {
+        if (services_.schedule_failures.contains(entry.key) != selects_failed_schedules) {
+          continue;
+        }
+        while (run_count >= kMaxConcurrentRunCount) {
           co_await context_.loop.sleep_for(kSliceInterval);
         }
-        start_run_if_due(entry);
+        start_run_if_due(entry, run_count);
       }
       co_await context_.loop.sleep_for(kSliceInterval);
       page = replica.list_entries(kScheduleKeyPrefix, page.back().key, kPageSize);
     }
   }
 
- private:
-  void start_run_if_due(const KeyValue& entry) {
+  void start_run_if_due(const KeyValue& entry, std::size_t& run_count) {
     const std::time_t now = get_unix_time(services_);
     ScheduleState& state = states_[entry.key];
     if (!state.run.is_ready() || (state.revision == entry.revision && now < state.next_time)) {
@@ -256,22 +284,23 @@ class Scheduler {
     const Result<Schedule> schedule = parse_record<Schedule>(entry);
     if (schedule.is_ok() && schedule->interval_seconds() != 0 && schedule->keep_count() != 0) {
       state.revision = entry.revision;
-      state.run = run_schedule(*schedule, now, state);
+      state.run = run_schedule(*schedule, now, state, run_count);
     }
   }
 
-  Future<> run_schedule(Schedule schedule, std::time_t now, ScheduleState& state) {
+  Future<> run_schedule(Schedule schedule, std::time_t now, ScheduleState& state,
+                        std::size_t& run_count) {
     state.next_time =
         get_interval_start(schedule, now) + static_cast<std::time_t>(schedule.interval_seconds());
-    ++run_count_;
+    ++run_count;
     Result<bool> has_changed = co_await erase_orphaned_schedule(schedule);
     if (has_changed.is_ok() && !*has_changed) {
       do {
         Operation operation(services_);
-        has_changed = co_await run_step(operation, schedule, state, run_count_);
+        has_changed = co_await run_step(operation, schedule, state, run_count);
       } while (has_changed.is_ok() && *has_changed);
     }
-    --run_count_;
+    --run_count;
     record_outcome(schedule, has_changed.get_status());
     if (!has_changed.is_ok()) {
       spdlog::warn("schedule={} of volume_id={} failed: {}", schedule.name(), schedule.volume_id(),
@@ -310,6 +339,7 @@ class Scheduler {
   AdminServices& services_;
   ManagerContext& context_;
   std::size_t run_count_ = 0;
+  std::size_t retry_count_ = 0;
   std::map<std::string, ScheduleState> states_;  // By key.
 };
 
@@ -392,12 +422,8 @@ Future<Result<api::ListSnapshotSchedulesResponse>> try_list_snapshot_schedules(
 
 Future<> run_snapshot_schedules(AdminServices& services) {
   Scheduler scheduler(services);
-  while (true) {
-    co_await services.context.loop.sleep_for(kPollInterval);
-    if (services.context.store.check_state().is_ok()) {
-      co_await scheduler.start_due_runs();
-    }
-  }
+  const Future<> retries = scheduler.poll_schedules(/*selects_failed_schedules=*/true);
+  co_await scheduler.poll_schedules(/*selects_failed_schedules=*/false);
 }
 
 }  // namespace twinblk

@@ -25,11 +25,11 @@ class SnapshotSchedulesTest : public ManagerTest {
                         .get_unix_time_ms = get_unix_time_ms});
   }
 
-  void set_schedule(const std::string& name) {
+  void set_schedule(const std::string& name, std::uint64_t interval_seconds = 60) {
     api::SetSnapshotScheduleRequest request;
     request.mutable_schedule()->set_name(name);
-    request.mutable_schedule()->set_interval_seconds(60);
-    request.mutable_schedule()->set_keep_count(10);
+    request.mutable_schedule()->set_interval_seconds(interval_seconds);
+    request.mutable_schedule()->set_keep_count(100);
     ASSERT_TRUE(wait_for(get_manager().set_snapshot_schedule(request, kTestTimeout)).is_ok());
   }
 
@@ -76,6 +76,28 @@ TEST_F(SnapshotSchedulesTest, StatusReportsAFailedSnapshotUntilItsScheduleIsDele
   ASSERT_TRUE(run_command(&Manager::delete_snapshot_schedule, "b@auto").is_ok());
   simulator.run_for(20s);
   EXPECT_THAT(get_status().warnings(), ::testing::Not(Contains(HasSubstr("snapshot schedule"))));
+}
+
+TEST_F(SnapshotSchedulesTest, SchedulesThatWaitForTheirHostsDelayNoOther) {
+  for (int index = 0; index < 200; ++index) {
+    const std::string name = fmt::format("b{}", index / 50);
+    if (index % 50 == 0) {
+      create_served_volume(name);
+    }
+    set_schedule(fmt::format("{}@s{}", name, index), /*interval_seconds=*/3600);
+  }
+  create_volume("c");
+  set_schedule("c@auto", /*interval_seconds=*/2);
+  const auto count_snapshots = [this] {
+    return std::ranges::count_if(
+        server.read_prefix("snapshots/").entries,
+        [](const KeyValue& entry) { return entry.key.find("auto-") != std::string::npos; });
+  };
+  simulator.run_for(10s);
+  const std::int64_t initial_count = count_snapshots();
+  EXPECT_GT(initial_count, 0);
+  simulator.run_for(90s);
+  EXPECT_GE(count_snapshots() - initial_count, 45);
 }
 
 }  // namespace

@@ -379,6 +379,18 @@ TEST_F(LostMetadataSalvageTest, PageThatIsCorruptOnAllDrivesIsListedWithoutAnAba
   EXPECT_EQ(copy->unreadable_bytes(), kBlockSize);
 }
 
+TEST_F(FullClusterSalvageTest, IncompleteCopyIsNotAttachedAfterTheLiftOfARefusal) {
+  ASSERT_FALSE(salvage_volume().is_ok());
+  take_backup();
+  ASSERT_NO_FATAL_FAILURE(refuse_volumes());
+  ASSERT_NO_FATAL_FAILURE(lift_refusal());
+  auto request = make_request<admin::v1::AttachVolumeRequest>("copy");
+  request.set_host("host1");
+  EXPECT_THAT(get_status(run_command(&Manager::attach_volume, request)).get_message(),
+              HasSubstr("incomplete copy"));
+  EXPECT_THAT(get_status(salvage_volume()).get_message(), HasSubstr("the salvage has reached"));
+}
+
 TEST_F(LostMetadataSalvageTest, CopyHasTheBlocksOfALostLeafAndListsThem) {
   start_cluster({0, 64}, kMiB);
   write_blocks("source", {11, 1}, 3);
