@@ -14,6 +14,7 @@
 #include "manager/restore/merge_rules.h"
 #include "manager/restore/node_merger.h"
 #include "manager/snapshots/snapshot_merger.h"
+#include "manager/volumes/volume_catalog.h"
 #include "manager/volumes/volume_deletion.h"
 
 namespace twinblk {
@@ -238,9 +239,14 @@ class HistoryMerger {
       return;
     }
     lifted_ids_.insert(volume.id());
+    auto name_record = find_record<proto::NameRecord>(input_.former, make_name_key(volume.name()))
+                           .value_or(proto::NameRecord());
     if (current) {
       COUNT_PROBE("manager.restore_lifted_refusal");
-      end_exports(volume);
+      // A higher generation would mark the copy as complete.
+      if (!is_salvage_in_progress(name_record, volume)) {
+        end_exports(volume);
+      }
       // A salvage may have added a reference since.
       volume.set_may_have_references(volume.may_have_references() ||
                                      current->may_have_references());
@@ -255,8 +261,6 @@ class HistoryMerger {
       volume.mutable_image()->set_name(name->second);
     }
     if (!is_hidden(volume) && !conversion_.is_image_volume(volume.id())) {
-      auto name_record = find_record<proto::NameRecord>(input_.former, make_name_key(volume.name()))
-                             .value_or(proto::NameRecord());
       name_record.set_volume_id(volume.id());
       volume.set_name(choose_name(volume.name(), volume.id(), make_name_key));
       store_record(values_, make_name_key(volume.name()), std::move(name_record));

@@ -17,6 +17,7 @@
 #include "manager/store/image_table.h"
 #include "manager/store/records.h"
 #include "manager/store/replica_nodes.h"
+#include "manager/volumes/volume_catalog.h"
 #include "metadata/incarnation.h"
 #include "metadata/lease/lease_transitions.h"
 #include "metadata/replica/metadata_replica.h"
@@ -446,7 +447,9 @@ class RestorePlanner {
          ++suffix) {
       volume->set_name(make_substitute_name(volume->name(), suffix));
     }
-    end_exports(*volume);
+    if (!is_salvage_in_progress(name, *volume)) {
+      end_exports(*volume);
+    }
     store_record(plan_.values, make_name_key(volume->name()), name);
     store_record(plan_.values, key, *std::move(volume));
   }

@@ -210,7 +210,7 @@ TEST_F(DamagedMapTest, SnapshotIsExactOrRefusedWhicheverRecordIsLost) {
       holder.reset();
       storage.root = root;
       open_volume();
-      write_blocks({0, 10}, 100 + value);
+      stage_blocks({0, 10}, 100 + value);
       take_snapshot(value);
     }
     snapshots[value] = read_values(kRange);
