@@ -8,7 +8,7 @@
 with other contents. So a record counts only if its successor names it, or if its holder also committed the lost one. A read-only capability now permits the listing of its volume's units.
 
 **Tests.** `EverySnapshotBeforeTheLostRecordCanBeAttached` was an expected failure, and now also reads them. Without the wider capability it attached the snapshot, whose reads failed; that remains so with storage nodes of an earlier release.
-`SnapshotIsExactOrRefusedWhicheverRecordIsLost` has uncommitted records with other contents.
+`UncommittedRecordDoesNotReplaceTheLostOne` fails without that rule, and `SnapshotIsExactOrRefusedWhicheverRecordIsLost` loses each stripe in turn.
 
 **Cost.** Each attempt to open a snapshot of the lost record lists all drives, and reads one unit of each stripe since the checkpoint. A host with a clone or an export learns the ids of its ancestors' unreferenced stripes.
 

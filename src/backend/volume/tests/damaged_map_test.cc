@@ -232,6 +232,22 @@ TEST_F(DamagedMapTest, SnapshotIsExactOrRefusedWhicheverRecordIsLost) {
   EXPECT_GT(readable_count, 0);
 }
 
+TEST_F(DamagedMapTest, UncommittedRecordDoesNotReplaceTheLostOne) {
+  write_checkpoint_and_record();
+  const std::optional<proto::Root> root = storage.root;
+  take_snapshot(2);
+  const StripeId uncommitted_id = decode_stripe_id(storage.root->last_commit().id());
+  holder.reset();
+  storage.root = root;
+  open_volume();
+  stage_blocks({0, 10}, 12);
+  take_snapshot(2);
+  holder.reset();
+  lose_last_record();
+  ASSERT_TRUE(storage.stripes.contains(uncommitted_id));
+  EXPECT_EQ(open_reader(2).get_status().get_code(), ErrorCode::kCorruption);
+}
+
 TEST_F(DamagedMapTest, SnapshotInARecordBeforeTheLostOneIsReadable) {
   write_checkpoint_and_record();
   take_snapshot(2);
