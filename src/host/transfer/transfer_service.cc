@@ -159,6 +159,10 @@ Future<Result<Message<proto::TransferResponse>>> TransferService::handle_request
       is_write ? write_ranges(volume, std::move(selection), std::move(data))
                : read_ranges(volume, std::move(selection)));
   Result<BufferList> payload = co_await request;
+  // This host has lost its access, as after the end of the export, so the command reopens that.
+  if (payload.get_status().get_code() == ErrorCode::kPermissionDenied) {
+    co_return make_error(ErrorCode::kUnavailable, "{}", payload.get_status());
+  }
   CO_RETURN_IF_ERROR(payload);
   Message<proto::TransferResponse> response;
   response.payload = *std::move(payload);
