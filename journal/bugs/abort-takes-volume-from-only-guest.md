@@ -20,6 +20,10 @@ A manager cannot tell that from a crashed host process whose VM waits, for which
 If its latest process began a planned stop, the abort is now refused. After a crash, and until a started host has its guest again, it still proceeds
 (`test_abort_does_not_take_the_volume_from_the_only_guest_of_a_crashed_host`, an expected failure): it is the remedy for a dead destination, and Cinder needs it to delete that host's attachment.
 
+**The refusal broke Cinder**, as an independent tester (a model) showed with `cinder_cannot_fence_idle_destination.py`: deleting the destination's attachment failed and fenced nothing.
+The driver now detaches the volume after that refusal, as it does once the guest has written (`test_destination_is_disconnected_although_a_manager_refuses_the_abort`, which failed before).
+That also ends the export of the source, which has no client, so a source VM that is disconnected at that moment needs a new connection.
+
 **Test.** `test_abort_does_not_take_the_volume_from_the_only_guest`.
 
-**Cost.** Such an abort waits for a survey of both hosts. If the source has no client, Cinder cannot delete the attachment of a stopped destination until that host runs.
+**Cost.** Such an abort waits for a survey of both hosts.
