@@ -1,10 +1,14 @@
 """vhost-user guests whose export has ended, or whose volume grew while they did not run."""
 
+import hashlib
+import os
 import signal
+from pathlib import Path
 
 import pytest
 
 from guest import Guest
+from known_bugs import expect_known_bug
 from local_cluster import GIB, MIB, LocalCluster, wait_until
 from migrating_guest import MigratingGuest, MonitoredGuest
 from test_paused_guest import read_disk_size
@@ -49,6 +53,25 @@ def test_requests_of_a_fenced_guest_fail(cluster: LocalCluster, event: str) -> N
                           "(dd if=/dev/vda of=/dev/null count=1 iflag=direct || "
                           "echo yes >/tmp/failed) >/dev/null 2>&1 & true")
         wait_until(lambda: "yes" in guest.run_command("cat /tmp/failed"), "the read fails", 60)
+
+
+def test_ended_export_of_an_earlier_release_returns_under_a_hashed_name(
+    cluster: LocalCluster
+) -> None:
+    """This process stands for the guest, whose requests fail once its socket is there again."""
+    start_ticks = Path("/proc/self/stat").read_text().rpartition(")")[2].split()[19]
+    volume = cluster.create_volume(MIB).attach("host0")
+    plain_path = Path(volume.get_report()["vhost_user_socket"])
+    name_hash = hashlib.sha256(plain_path.stem.replace(".", "/").encode()).hexdigest()[:24]
+    hashed_path = plain_path.with_stem(name_hash)
+    volume.detach()
+    cluster.kill_nodes(["host0"])
+    for path in (plain_path, hashed_path):
+        Path(f"{path}.frontend").write_text(f"{os.getpid()} {start_ticks} 1 1 {MIB} 0\n")
+    cluster.start_node("host0")
+    wait_until(plain_path.exists, "host0 listens for the guest of the ended export")
+    with expect_known_bug("guest_of_an_ended_export_with_a_hashed_name_waits"):
+        wait_until(hashed_path.exists, "host0 listens on the hashed path", 1)
 
 
 def test_paused_guest_sees_growth_after_two_migrations(
