@@ -11,7 +11,10 @@
 | A host's restart | A holder reports no dirty bytes until it has recovered the log | That report does not replace the previous one |
 | Undestaged snapshots | The reserve was limited to the volume's size | The limit has that size once more for each such snapshot |
 
-**Tests.** `WaitingDataTest.RestartedManagerKeeps*`, `*WaitsToRecoverItsLog` and `WaitingSnapshotTest` failed without their parts. Only the script covers the slow link.
+**Tests.** `WaitingDataTest.RestartedManagerKeeps*`, `HostThatRestartsInAFullCluster*` and `WaitingSnapshotTest` failed without their parts. Only the script covers the slow link.
+
+**The script's host restart still fails**, because it precedes the first survey, so there is no previous report (`HostThatRestartsBeforeTheFirstSurvey*`, an expected failure). The holder could report
+the size of its own log copy as dirty bytes. That was not coded, since the health and the planned stop decide by that field, and a holder may have no copy.
 
 **Cost.** Above 60%, the shares also leave out most dirty data that is being destaged. A refused volume keeps its last reserve until it is deleted.
 

@@ -411,22 +411,35 @@ TEST_F(WaitingDataTest, RestartedManagerKeepsTheSpaceOfAHostThatCannotDestage) {
   EXPECT_EQ(measure_undestaged_mib(), 0);
 }
 
-TEST_F(WaitingDataTest, OtherVolumesLeaveSpaceForAHostThatWaitsToRecoverItsLog) {
-  SimulatedNode& host = cluster.get_node("host0");
-  cluster.set_units_reachable(host, false);
-  write_for(waiting, 2s);
-  write_for(filler, 20s);
-  cluster.crash_node(host, CrashMode::kProcessKill);
-  for (const SimulatedNode* node : cluster.list_nodes(NodeType::kStorage)) {
-    cluster.get_fabric().set_partitioned(host.name, node->name, true);
+class WaitingRecoveryTest : public WaitingDataTest {
+ protected:
+  // The filler writes for `fill_duration` before the restart, and then fills the cluster.
+  double measure_undestaged_mib_after_restart(Duration fill_duration) {
+    SimulatedNode& host = cluster.get_node("host0");
+    cluster.set_units_reachable(host, false);
+    write_for(waiting, 2s);
+    write_for(filler, fill_duration);
+    cluster.crash_node(host, CrashMode::kProcessKill);
+    for (const SimulatedNode* node : cluster.list_nodes(NodeType::kStorage)) {
+      cluster.get_fabric().set_partitioned(host.name, node->name, true);
+    }
+    cluster.start_node(host);
+    filler.load = {.request_bytes = 256 * kKiB, .write_fraction = 1, .queue_depth = 1};
+    scenario.run_for(10s);
+    cluster.set_units_reachable(host, true);
+    cluster.get_fabric().heal_partitions();
+    scenario.run_for(5s);
+    return measure_undestaged_mib();
   }
-  cluster.start_node(host);
-  filler.load = {.request_bytes = 256 * kKiB, .write_fraction = 1, .queue_depth = 1};
-  scenario.run_for(10s);
-  cluster.set_units_reachable(host, true);
-  cluster.get_fabric().heal_partitions();
-  scenario.run_for(5s);
-  EXPECT_EQ(measure_undestaged_mib(), 0);
+};
+
+TEST_F(WaitingRecoveryTest, HostThatRestartsInAFullClusterKeepsItsSpace) {
+  EXPECT_EQ(measure_undestaged_mib_after_restart(20s), 0);
+}
+
+TEST_F(WaitingRecoveryTest, HostThatRestartsBeforeTheFirstSurveyKeepsItsSpace) {
+  expect_at_most("undestaged_mib", measure_undestaged_mib_after_restart(1s), 0,
+                 ExpectedFailure{.regression_limit = 9});
 }
 
 TEST_F(WaitingDataTest, IdleHostAdmitsOnlyWhatFitsWhileNoManagerRuns) {
