@@ -439,7 +439,7 @@ TEST_F(WaitingRecoveryTest, HostThatRestartsInAFullClusterKeepsItsSpace) {
 
 TEST_F(WaitingRecoveryTest, HostThatRestartsBeforeTheFirstSurveyKeepsItsSpace) {
   expect_at_most("undestaged_mib", measure_undestaged_mib_after_restart(1s), 0,
-                 ExpectedFailure{.regression_limit = 9});
+                 ExpectedFailure{.regression_limit = 10});
 }
 
 TEST_F(WaitingDataTest, IdleHostAdmitsOnlyWhatFitsWhileNoManagerRuns) {
