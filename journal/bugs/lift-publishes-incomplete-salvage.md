@@ -8,4 +8,6 @@
 
 **Test.** `IncompleteCopyIsNotAttachedAfterTheLiftOfARefusal` failed before.
 
+**The same mistake elsewhere.** The tester read that a salvage accepts an incomplete copy as its source, and after an abandonment would not list the missing blocks. It now refuses; `IncompleteCopyIsNotSalvaged` checks only that.
+
 **Limit.** A copy that an earlier lift has marked stays complete: nothing tells it from one that was attached. After a lift, an incomplete clone whose snapshot is deleted must be deleted by hand.

@@ -1,3 +1,3 @@
 add_component(backup LIBRARIES
   twinblk_http twinblk_io twinblk_proto nlohmann_json::nlohmann_json absl::strings
-  PkgConfig::pugixml PkgConfig::zstd)
+  PkgConfig::pugixml PkgConfig::zstd TEST_LIBRARIES twinblk_targets)

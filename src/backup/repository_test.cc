@@ -1,4 +1,5 @@
 #include "backup/repository_fixture.h"
+#include "support/checkers/targets/target_check.h"
 
 namespace twinblk::backup {
 namespace {
@@ -223,6 +224,21 @@ TEST_F(EarlierReleaseTest, DeletionOfAnInterruptedCreationKeepsTheDataOfARemoved
     store_.objects.insert(std::move(manifest));
     ASSERT_THAT(check_complete_backups(), testing::ElementsAre("vm@0", "vm@1")) << index;
   }
+}
+
+// Nothing says which indexes a damaged manifest had.
+TEST_F(EarlierReleaseTest, EveryDeletionKeepsTheDataOfARemovedManifest) {
+  int lost_backup_count = 0;
+  for (const bool is_damaged : {false, true}) {
+    reset_earlier_repository();
+    auto manifest = extract_manifest("vm@0");
+    store_.objects[repository_.find_backup("vm@1")->make_key(kCompleteDirectory)] +=
+        is_damaged ? "x" : "";
+    ASSERT_TRUE(delete_numbered_backup(1).is_ok());
+    store_.objects.insert(std::move(manifest));
+    lost_backup_count += read_block_values(repository_, "vm@0").is_ok() ? 0 : 1;
+  }
+  expect_at_most("lost_backup_count", lost_backup_count, 0, ExpectedFailure{.regression_limit = 1});
 }
 
 TEST_F(EarlierReleaseTest, InterruptedOrConcurrentDeletionsLeaveNoOrphan) {

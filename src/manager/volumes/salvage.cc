@@ -423,6 +423,7 @@ Future<Result<admin::v1::Volume>> try_salvage_volume(
     Operation& operation, const admin::v1::SalvageVolumeRequest& request) {
   const Result<NamedVolume> source = co_await read_named_volume(operation, request.name());
   CO_RETURN_IF_ERROR(source);
+  CO_RETURN_IF_ERROR(require_finished_salvage(source->name, source->get_record()));
   Operation target_lookup(operation.services);
   Result<NamedVolume> target = co_await read_named_volume(target_lookup, request.target_name());
   const bool is_new = target.get_status().get_code() == ErrorCode::kNotFound;

@@ -5,6 +5,7 @@
 #include "backend/volume/remaining_volume.h"
 #include "backend/volume/tests/snapshot_fixture.h"
 #include "base/block_ranges.h"
+#include "support/checkers/targets/target_check.h"
 
 namespace twinblk::stripe {
 namespace {
@@ -256,6 +257,23 @@ TEST_F(DamagedMapTest, SnapshotInARecordBeforeTheLostOneIsReadable) {
   lose_last_record();
   ASSERT_TRUE(open_reader(2).is_ok());
   EXPECT_THAT(read_snapshot(2, {49, 3}), ElementsAre(10, 11, 11));
+}
+
+// Only the lost record shows that the one of snapshot 3 was committed.
+TEST_F(DamagedMapTest, EverySnapshotOfAnEarlierHolderSurvivesALostRecord) {
+  write_checkpoint_and_record();
+  take_snapshot(2);
+  take_snapshot(3);
+  crash_and_reopen();
+  write_blocks({51, 1}, 12);
+  holder.reset();
+  lose_last_record();
+  int refused_count = 0;
+  for (const std::uint64_t snapshot_id : {1U, 2U, 3U}) {
+    refused_count += open_reader(snapshot_id).is_ok() ? 0 : 1;
+  }
+  expect_at_most("refused_snapshot_count", refused_count, 0,
+                 ExpectedFailure{.regression_limit = 1});
 }
 
 // The snapshot would otherwise read zeroes in place of its flattened blocks.

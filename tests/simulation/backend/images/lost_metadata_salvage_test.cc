@@ -391,6 +391,15 @@ TEST_F(FullClusterSalvageTest, IncompleteCopyIsNotAttachedAfterTheLiftOfARefusal
   EXPECT_THAT(get_status(salvage_volume()).get_message(), HasSubstr("the salvage has reached"));
 }
 
+// The second copy would not list the blocks that the first has not reached.
+TEST_F(FullClusterSalvageTest, IncompleteCopyIsNotSalvaged) {
+  ASSERT_FALSE(salvage_volume().is_ok());
+  auto request = make_request<admin::v1::SalvageVolumeRequest>("copy");
+  request.set_target_name("second");
+  EXPECT_THAT(get_status(run_command(&Manager::salvage_volume, request)).get_message(),
+              HasSubstr("incomplete copy"));
+}
+
 TEST_F(LostMetadataSalvageTest, CopyHasTheBlocksOfALostLeafAndListsThem) {
   start_cluster({0, 64}, kMiB);
   write_blocks("source", {11, 1}, 3);
