@@ -17,20 +17,20 @@ its frontend enables one ring before it starts the next.
 | The record's epoch and sequence in the inflight region | It needs every past seal, and a sealed tail can still be dropped. A mistake acknowledges a lost write |
 | Other clients wait for the frontend | A paused QEMU does not reconnect |
 
-**Three more cases**, which a developer (a model) had left as limits:
+**An overwrite that is itself repeated**, from another queue, could be undone for good. The fetch counter now orders all queues of a device, and a repeated write omits the blocks that one with a higher
+counter has written (`DoesNotUndoALaterWriteThatIsRepeatedFirst`). If they are repeated in their original order, the first write's data is still visible until the second.
 
-| The overwrite | Fix | Test |
+**Two attempts that failed.** Both are in commit 07eba45d and passed their tests. An independent tester (a model) then made each drop a write, which is worse than repeating it, so they were reverted.
+
+| The overwrite | Attempt | Failure |
 |---|---|---|
-| Covers part of a block | The tracker records bytes. The repeated write reads such a block, and omits it if the other bytes have its data. Otherwise it has not taken effect there, and is written whole, so the block stays atomic | `DoesNotUndoAPartialOverwrite`, `TakesEffectOnceInEachBlockAfterRandomOverwrites` |
-| Was served by an earlier process, while the frontend was absent | The ranges are kept in [a file](../../docs/reference/formats/inflight-region.md#the-overwrite-file). That was rejected at first, because an outdated file would drop later writes. It is tied to the frontend record, which every release stores before it fetches a request | `DoesNotUndoAnOverwriteThatPrecededTheRestart`, `IsNotLostToAnOutdatedOverwriteFile` |
-| Is itself repeated, from another queue | The fetch counter orders all queues of a device, and a repeated write omits what one with a higher counter has written | `DoesNotUndoALaterWriteThatIsRepeatedFirst` |
+| Covers part of a block | Track bytes, and omit the block if its other bytes have the write's data | `partial_overwrites_drop_repeated_write.py`: two overwrites together cover the block, with a read between them. Nothing then shows whether the write took effect (`IsNotLostToTwoOverwritesThatTogetherCoverABlock`). Comparing only after exactly one overwrite was not tried |
+| Was served by an earlier process | Keep the ranges in a file that is valid until the frontend record changes | `stale_overwrite_file_drops_write.py`: in a read-only directory neither file changes, and the outdated ranges drop a later write. A crash during the repetition also lost them (`crash_during_repeat_undoes_overwrite.py`) |
 
-**Limit.** The write still takes effect twice if its overwrite took effect while it was in flight, in the same process (`DoesNotUndoAnOverwriteThatPrecededTheCrash`, an expected failure).
-If that overwrite is repeated too, and later, the first write's data is visible until then. An overwrite is also unknown if the host ends before it is acknowledged, or a second time
-between the frontend's return and the repetition. No acknowledged write is lost to an older acknowledged one.
+**Limit.** The write still takes effect twice over an overwrite of part of a block, or one that preceded the host's last start. The expected failures are `DoesNotUndoAPartialOverwrite` and
+`DoesNotUndoAnOverwriteThatPrecededThe*`. No acknowledged write is lost to an older acknowledged one.
 
-Holding back each modification until the overlapping vhost-user writes are in the used ring would close the first case. It was rejected on paper: every write would need an overlap search,
+Holding back each modification until the overlapping vhost-user writes are in the used ring would close the case of an overwrite in flight. It was rejected on paper: every write would need an overlap search,
 and a held NBD request either blocks its connection's discards in a full cluster, or needs a second queue with the ordering and cancellation of the volume's own.
 
-**Cost.** Up to 4 MiB of memory and a file of 1 MiB for a volume until its frontend returns, with one unsynced file write for each write of a new range. One branch for each write, and
-one more store to the inflight region for each request.
+**Cost.** Up to 4 MiB for a volume until its frontend returns, one branch for each write, and one more store to the inflight region for each request.

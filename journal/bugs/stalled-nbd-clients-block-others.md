@@ -11,6 +11,9 @@
 **Larger requests** still waited, 13 s behind twelve clients. Before its reply is sent, a large read looks like those of the stopped clients, so admitting it would admit 32 MiB for each of
 256 connections. Once another connection has made no progress for 0.5 s, a waiting read is now read and sent in parts of 2 MiB, after its connection's earlier requests. Waiting writes share a reserve of 32 MiB.
 
-**Cost.** Up to 2 MiB more for each connection, and 32 MiB for a volume. A connection reads no request while it sends such a reply, and is closed if a later part fails, because the reply's header has reported success.
+The first version left the budget's queue, and so deadlocked a client that reads only after it has sent its next request, as an independent tester (a model) showed with `partly_sent_read_deadlocks_client.py`.
+The read now stays in the queue, and sends its remainder at once when it is admitted (`ClientThatReadsOnlyAfterItsNextRequestIsServed`).
+
+**Cost.** Up to 2 MiB more for each connection, and 32 MiB for a volume. A connection reads no request until such a reply is sent or admitted, and is closed if a later part fails, because the reply's header has reported success.
 
 **Tests.** `StoppedClientsTest`. `LargeRequestsDoNotWait` was an expected failure.

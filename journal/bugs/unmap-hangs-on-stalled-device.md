@@ -8,6 +8,7 @@
 
 **Limit.** A request that stalls between the last check and that call still blocks it.
 
-**Cost.** If requests begin to stall between the two checks, the device is removed at its last close, which the error says.
+**Cost.** If requests begin to stall between the two checks, the device is removed at its last close, which the error says. `volume map` cancels that; at first it returned such a device,
+as an independent tester (a model) showed with `map_returns_device_marked_for_removal.py` (`test_map_cancels_a_removal_that_waits_for_the_last_close`).
 
 **Test.** `test_stalled_mapping_answers_stat`, which failed before.

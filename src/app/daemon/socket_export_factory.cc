@@ -14,7 +14,6 @@
 #include "host/frontend/export_socket.h"
 #include "host/frontend/nbd/nbd_server.h"
 #include "host/frontend/vhost_user/holder/frontend_record.h"
-#include "host/frontend/vhost_user/holder/overwrite_file.h"
 #include "host/frontend/vhost_user/vhost_user_server.h"
 #include "io/net/unix_socket.h"
 
@@ -104,7 +103,6 @@ void remove_stale_export_sockets(const std::filesystem::path& directory) {
       markers.emplace(entry->last_write_time(time_error), entry->path());
     } else if (entry->path().extension() == vhost_user::kFrontendRecordSuffix &&
                !vhost_user::load_frontend_record(entry->path())) {
-      vhost_user::OverwriteFile(entry->path()).remove_file();
       unlink(entry->path().c_str());
     }
   }

@@ -59,6 +59,20 @@ bool wait_for_requests(const std::filesystem::path& device_path) {
   return false;
 }
 
+// Undoes a LOOP_CLR_FD that waits for the last close.
+Status cancel_removal(const FileDescriptor& device, const std::filesystem::path& device_path) {
+  bool has_autoclear = false;
+  std::ifstream("/sys/block" / device_path.filename() / "loop/autoclear") >> has_autoclear;
+  const loop_info64 without_autoclear{};
+  if (has_autoclear && (!wait_for_requests(device_path) ||
+                        ::ioctl(device.get(), LOOP_SET_STATUS64, &without_autoclear) != 0)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} is in use, and is removed at its last close; then repeat the command",
+                      device_path.string());
+  }
+  return {};
+}
+
 }  // namespace
 
 std::optional<std::string> find_loop_device(const std::filesystem::path& backing_path) {
@@ -101,6 +115,7 @@ Status resize_loop_device(const std::string& device_path,
                           const std::filesystem::path& backing_path) {
   const Result<FileDescriptor> device = open_file(device_path, O_RDONLY);
   RETURN_IF_ERROR(device);
+  RETURN_IF_ERROR(cancel_removal(*device, device_path));
   if (::lseek(device->get(), 0, SEEK_END) ==
       static_cast<off_t>(std::filesystem::file_size(backing_path))) {
     return {};
@@ -137,13 +152,7 @@ Status remove_loop_device(const std::filesystem::path& backing_path) {
     return {};
   }
   RETURN_IF_ERROR(device);
-  if (!wait_for_requests(*device_path)) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "{} is in use, and is removed at its last close; then repeat the command",
-                      *device_path);
-  }
-  const loop_info64 without_autoclear{};
-  ::ioctl(device->get(), LOOP_SET_STATUS64, &without_autoclear);
+  RETURN_IF_ERROR(cancel_removal(*device, *device_path));
   return make_busy_error(*device_path);
 }
 

@@ -5,7 +5,7 @@
 namespace twinblk {
 namespace {
 
-// About 4 MiB. A repeated write does not omit the bytes of further ranges.
+// About 4 MiB. A repeated write does not omit the blocks of further ranges.
 constexpr std::size_t kMaxRangeCount = 65536;
 
 boost::icl::discrete_interval<std::uint64_t> make_interval(ByteRange range) {
@@ -15,31 +15,23 @@ boost::icl::discrete_interval<std::uint64_t> make_interval(ByteRange range) {
 
 }  // namespace
 
-std::shared_ptr<OverwriteTracker> OverwriteTracker::start_tracking(
-    const std::vector<ByteRange>& earlier_overwrites, std::function<void(ByteRange)> on_overwrite) {
+std::shared_ptr<OverwriteTracker> OverwriteTracker::start_tracking() {
   is_tracking_ = true;
-  on_overwrite_ = std::move(on_overwrite);
-  for (const ByteRange& range : earlier_overwrites) {
-    add_overwrite(range, FetchCounter::kNotRepeated);
-  }
   return {this, [](OverwriteTracker* tracker) {
             tracker->is_tracking_ = false;
-            tracker->on_overwrite_ = nullptr;
             tracker->counters_.clear();
           }};
 }
 
-void OverwriteTracker::add_overwrite(ByteRange range, FetchCounter counter) {
-  counters_.add(std::pair(make_interval(range), to_integer(counter)));
-}
-
 Future<Status> OverwriteTracker::record_result(ByteRange range, Future<Status> modification,
                                                FetchCounter counter) {
-  if (counters_.iterative_size() >= kMaxRangeCount) {
+  const std::uint64_t first_block = divide_rounding_up(range.offset, kBlockSize);
+  const std::uint64_t end_block = (range.offset + range.size_bytes) / kBlockSize;
+  if (first_block >= end_block || counters_.iterative_size() >= kMaxRangeCount) {
     co_return co_await modification;
   }
   PendingOverwrite overwrite;
-  overwrite.range = range;
+  overwrite.range = to_byte_range({first_block, end_block - first_block});
   overwrite.counter = counter;
   pending_.push_back(overwrite);
   const absl::Cleanup notify_waiters = [&] {
@@ -48,10 +40,7 @@ Future<Status> OverwriteTracker::record_result(ByteRange range, Future<Status> m
   };
   const Status status = co_await modification;
   if (status.is_ok() && is_tracking_) {
-    if (!boost::icl::contains(counters_, make_interval(range))) {
-      on_overwrite_(range);
-    }
-    add_overwrite(range, counter);
+    counters_.add(std::pair(make_interval(overwrite.range), to_integer(counter)));
   }
   co_return status;
 }

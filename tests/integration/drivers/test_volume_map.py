@@ -57,6 +57,14 @@ def test_device_writes_and_discards_and_is_kept_while_open(mapping: Mapping) -> 
     verify_bytes(mapping.volume.get_report()["nbd_uri"], data[:MIB] + bytes(MIB))
 
 
+def test_map_cancels_a_removal_that_waits_for_the_last_close(mapping: Mapping) -> None:
+    device = Path(mapping.run_command("map", "--host", "host0"))
+    with device.open("rb"):
+        run_program("losetup", "--detach", device)
+        assert mapping.run_command("map") == str(device)
+        assert Path(f"/sys/block/{device.name}/loop/autoclear").read_text() == "0\n"
+
+
 def test_growth_reaches_a_device_that_is_being_written(mapping: Mapping) -> None:
     device = mapping.run_command("map", "--host", "host0")
     cluster, name = mapping.volume.cluster, mapping.volume.name

@@ -176,7 +176,7 @@ class Server final : public Export {
                                 Future<Semaphore::Permit>& permit);
   // For a read that exceeds the reserve. Returns true if it has answered the read, and false once
   // `permit` is ready.
-  Future<Result<bool>> serve_read_from_reserve(Connection& connection, RequestHeader header,
+  Future<Result<bool>> serve_read_from_reserve(Connection& connection, Request& request,
                                                Future<Semaphore::Permit>& permit);
   Future<> release_stalled_requests();
   void release_closed_connections();
@@ -316,8 +316,9 @@ Future<Semaphore::Permit> Server::acquire_permit_or_reserve(Connection& connecti
   co_return permit.is_ready() ? permit.take_value() : reserve.take_value();
 }
 
-Future<Result<bool>> Server::serve_read_from_reserve(Connection& connection, RequestHeader header,
+Future<Result<bool>> Server::serve_read_from_reserve(Connection& connection, Request& request,
                                                      Future<Semaphore::Permit>& permit) {
+  const RequestHeader header = request.header;
   co_await wait_for_held_memory(connection, header.length, permit);
   // With its whole budget, the connection has no other reply to send.
   Future<Semaphore::Permit> remaining_budget =
@@ -326,13 +327,12 @@ Future<Result<bool>> Server::serve_read_from_reserve(Connection& connection, Req
   if (permit.is_ready()) {
     co_return false;
   }
-  permit = {};
-  connection.is_waiting_for_volume_budget = false;
   while (!group_->may_start_request(connection, {header.offset, header.length})) {
     co_await group_->wait_for_progress();
   }
-  const Status status =
-      co_await connection.handler->send_read_in_parts(header, kConnectionReserveBytes);
+  const Status status = co_await connection.handler->send_read_in_parts(
+      std::move(request), kConnectionReserveBytes, std::move(permit));
+  connection.is_waiting_for_volume_budget = false;
   if (!status.is_ok()) {
     log_error("closing", status);
     co_return Status(ErrorCode::kUnavailable, "the reply to a read is incomplete");
@@ -371,7 +371,7 @@ Future<Status> Server::receive_requests(Connection& connection, DeferredRequests
         acquire_volume_permit(connection, cost_bytes, header.type == kCommandWrite);
     if (!permit.is_ready() && header.type == kCommandRead && cost_bytes > kConnectionReserveBytes)
         [[unlikely]] {
-      const Result<bool> is_served = co_await serve_read_from_reserve(connection, header, permit);
+      const Result<bool> is_served = co_await serve_read_from_reserve(connection, request, permit);
       CO_RETURN_IF_ERROR(is_served);
       if (*is_served) {
         continue;

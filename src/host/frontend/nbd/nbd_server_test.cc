@@ -326,6 +326,17 @@ TEST_F(StoppedClientsTest, ReadThatIsSentInPartsPrecedesLaterReplies) {
   EXPECT_EQ(client.receive_struct<SimpleReply>().cookie, 7);
 }
 
+TEST_F(StoppedClientsTest, ClientThatReadsOnlyAfterItsNextRequestIsServed) {
+  const auto client = connect_client();
+  stop_clients();
+  client->send_message(RequestHeader{.type = kCommandRead, .length = 8 * kMiB});
+  client->send_write(kGiB, "a");
+  simulator_.run_for(1s);
+  stopped_clients.clear();
+  simulator_.run_for(5s);
+  EXPECT_EQ(volume_.get_last_written_buffer().get_size(), 1);
+}
+
 TEST_F(StoppedClientsTest, ErrorAfterTheFirstPartOfAReadClosesTheConnection) {
   stop_clients();
   simulator_.run_for(1s);

@@ -237,10 +237,14 @@ Future<> RequestHandler::execute_query(Request request) {
 }
 
 // The parts end at block boundaries, so that no block is torn.
-Future<Status> RequestHandler::send_read_in_parts(RequestHeader header, std::uint64_t part_bytes) {
+Future<Status> RequestHandler::send_read_in_parts(Request request, std::uint64_t part_bytes,
+                                                  Future<Semaphore::Permit> volume_permit) {
+  const RequestHeader header = request.header;
   const std::uint64_t end = header.offset + header.length;
   for (std::uint64_t offset = header.offset; offset < end;) {
-    const ByteRange part{offset, std::min(end, offset - offset % kBlockSize + part_bytes) - offset};
+    const std::uint64_t part_end =
+        volume_permit.is_ready() ? end : std::min(end, offset - offset % kBlockSize + part_bytes);
+    const ByteRange part{offset, part_end - offset};
     Result<BufferList> data = co_await volume_.read(part);
     if (offset == header.offset) {
       if (!data.is_ok()) {
@@ -252,8 +256,14 @@ Future<Status> RequestHandler::send_read_in_parts(RequestHeader header, std::uin
     CO_RETURN_IF_ERROR(data);
     send_read_data(part, *std::move(data));
     offset += part.size_bytes;
-    co_await stream_.wait_until_sent(kMaxUnaccountedReplyBytes);
+    // The client may read only after it has sent further requests.
+    Future<> sent = stream_.wait_until_sent(kMaxUnaccountedReplyBytes);
+    co_await wait_for_any(sent, volume_permit);
   }
+  if (volume_permit.is_ready()) {
+    request.volume_permit = volume_permit.take_value();
+  }
+  release_request(std::move(request));
   co_return Status();
 }
 

@@ -69,9 +69,11 @@ class RequestHandler {
   // Submits the request to the volume before it returns. Destroying the handler cancels the reply.
   void start_request(Request&& request);
 
-  // Answers a valid read with at most `part_bytes` of it in memory. No other request may be in
-  // progress. An error means that the reply is incomplete, so the connection must be closed.
-  Future<Status> send_read_in_parts(RequestHeader header, std::uint64_t part_bytes);
+  // Answers a valid read with at most `part_bytes` of it in memory until `volume_permit` is ready.
+  // No other request may be in progress. An error means that the reply is incomplete, so the
+  // connection must be closed.
+  Future<Status> send_read_in_parts(Request request, std::uint64_t part_bytes,
+                                    Future<Semaphore::Permit> volume_permit);
 
   // True while the volume has not completed a submitted modification.
   bool is_modifying() const { return !modifications_.empty(); }

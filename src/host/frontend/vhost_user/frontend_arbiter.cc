@@ -47,13 +47,9 @@ void FrontendArbiter::remove_frontend(Frontend& frontend) {
   }
 }
 
-void FrontendArbiter::remove_record() {
-  overwrite_file_.remove_file();
-  unlink(record_path_.c_str());
-}
+void FrontendArbiter::remove_record() { unlink(record_path_.c_str()); }
 
 void FrontendArbiter::store_record() {
-  overwrite_file_.remove_file();
   FrontendRecord record = last_served_->record;
   record.export_label = export_label_;
   record.has_started_rings = served_ring_count_ > 0;

@@ -8,7 +8,6 @@
 #include "base/synchronization.h"
 #include "host/frontend/vhost_user/frontend_connection.h"
 #include "host/frontend/vhost_user/holder/frontend_record.h"
-#include "host/frontend/vhost_user/holder/overwrite_file.h"
 #include "io/loop/event_loop.h"
 
 namespace twinblk::vhost_user {
@@ -66,9 +65,6 @@ class FrontendArbiter {
     return absent_ ? absent_->guest_size_bytes : 0;
   }
 
-  // It stores ranges until the record of the host's previous process changes.
-  OverwriteFile& get_overwrite_file() { return overwrite_file_; }
-
   // See Export::describe_guest_problem().
   std::string describe_problem() const;
 
@@ -83,7 +79,6 @@ class FrontendArbiter {
   const TimePoint start_time_;
   // The frontend of the host's previous process, until it is served again or has exited.
   std::optional<FrontendRecord> absent_;
-  OverwriteFile overwrite_file_{record_path_};
   internal::IntrusiveList<Frontend> frontends_;
   const Frontend* last_served_ = nullptr;
   std::size_t served_ring_count_ = 0;

@@ -524,6 +524,16 @@ TEST(VhostUserFeaturesTest, GuestCanMigrateToEveryQemu) {
                  ExpectedFailure{.regression_limit = 1});
 }
 
+TEST(InflightTrackerTest, CounterOfAnEarlierReleaseDoesNotOrderTheRings) {
+  const FileDescriptor file = *create_shared_file("inflight", InflightTracker::kQueueBytes);
+  const auto region = *SharedMapping::map_file(file.get(), {InflightTracker::kQueueBytes});
+  region->get_bytes()[InflightTracker::kHeaderBytes + 8] = std::byte{100};  // Of head 0.
+  InflightTracker tracker(region, 0);
+  tracker.record_fetch(1);
+  EXPECT_EQ(tracker.get_counter(0), 0);
+  EXPECT_GT(tracker.get_counter(1), 0);
+}
+
 TEST(InflightTrackerTest, CrashInsideABatchRepeatsExactlyTheUnpublishedRequests) {
   using Heads = std::vector<std::uint16_t>;
   const Heads batch = {6, 1};

@@ -64,9 +64,7 @@ class Server final : public Export {
  private:
   Future<> track_overwrites() {
     constexpr Duration kOwnerPollInterval = std::chrono::seconds(1);
-    OverwriteFile& file = shared_.arbiter.get_overwrite_file();
-    shared_.overwrites = shared_.group->get_overwrites().start_tracking(
-        file.load_ranges(), std::bind_front(&OverwriteFile::append_range, &file));
+    shared_.overwrites = shared_.group->get_overwrites().start_tracking();
     // A frontend may enable one ring before it starts the next.
     for (bool has_fetched = false; !has_fetched && shared_.arbiter.has_owner();) {
       has_fetched = shared_.fetched_queues.any();

@@ -9,6 +9,8 @@ namespace twinblk::vhost_user {
 namespace {
 
 constexpr std::uint16_t kFormatVersion = 1;
+// Lower counters are those of an earlier release, which order only the fetches of one ring.
+constexpr std::uint64_t kFirstDeviceCounter = std::uint64_t{1} << 62;
 
 // In the header of the first queue.
 constexpr std::size_t kNextCounterOffset = 0;
@@ -64,7 +66,7 @@ Result<std::vector<std::uint16_t>> InflightTracker::recover_heads(std::uint16_t 
   std::vector<std::pair<std::uint64_t, std::uint16_t>> entries;
   for (std::uint16_t head = 0; head < ring_size; ++head) {
     if (load_shared<std::uint8_t>(get_entry(head) + kIsInflightOffset) != 0) {
-      entries.emplace_back(get_counter(head), head);
+      entries.emplace_back(load_shared<std::uint64_t>(get_entry(head) + kCounterOffset), head);
     }
   }
   std::ranges::sort(entries);
@@ -78,7 +80,8 @@ Result<std::vector<std::uint16_t>> InflightTracker::recover_heads(std::uint16_t 
 void InflightTracker::record_fetch(std::uint16_t head) {
   if (data_ != nullptr) {
     std::byte* shared_counter = region_->get_bytes().data() + kNextCounterOffset;
-    next_counter_ = std::max(next_counter_, load_shared<std::uint64_t>(shared_counter));
+    next_counter_ =
+        std::max({next_counter_, kFirstDeviceCounter, load_shared<std::uint64_t>(shared_counter)});
     store_shared(get_entry(head) + kCounterOffset, next_counter_++);
     store_shared(shared_counter, next_counter_);
     store_shared<std::uint8_t>(get_entry(head) + kIsInflightOffset, 1);
@@ -86,7 +89,8 @@ void InflightTracker::record_fetch(std::uint16_t head) {
 }
 
 std::uint64_t InflightTracker::get_counter(std::uint16_t head) const {
-  return load_shared<std::uint64_t>(get_entry(head) + kCounterOffset);
+  const auto counter = load_shared<std::uint64_t>(get_entry(head) + kCounterOffset);
+  return counter < kFirstDeviceCounter ? 0 : counter;
 }
 
 void InflightTracker::start_batch(std::span<const std::uint16_t> heads) {

@@ -33,7 +33,8 @@ class InflightTracker {
                                                    std::uint16_t used_index);
 
   void record_fetch(std::uint16_t head);
-  // Orders the fetches of all rings of the region. Requires is_recording().
+  // Orders the fetches of all rings of the region. It is zero after an earlier release's fetch.
+  // Requires is_recording().
   std::uint64_t get_counter(std::uint16_t head) const;
   // Call these before and after the used index that covers `heads` is stored.
   void start_batch(std::span<const std::uint16_t> heads);

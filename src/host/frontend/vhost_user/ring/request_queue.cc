@@ -4,7 +4,6 @@
 
 #include "base/probe.h"
 #include "host/frontend/vhost_user/ring/event_signal.h"
-#include "host/frontend/vhost_user/ring/repeated_modification.h"
 
 namespace twinblk::vhost_user {
 namespace {
@@ -379,6 +378,26 @@ Future<Status> RequestQueue::submit_modification(ByteRange range, Buffer data) {
       range, shared_.volume.modify_range(range, std::move(data), make_submitter_id(this)));
 }
 
+// It is an overwrite only for the repeated writes that were fetched before it.
+Future<Status> RequestQueue::repeat_modification(ByteRange range, Buffer data,
+                                                 OverwriteTracker& overwrites,
+                                                 FetchCounter counter) {
+  std::vector<Future<Status>> parts;
+  for (const ByteRange& part : overwrites.list_remaining_parts(range, counter)) {
+    Buffer slice =
+        data.is_empty() ? data : data.get_slice(part.offset - range.offset, part.size_bytes);
+    parts.push_back(overwrites.track_modification(
+        part, shared_.volume.modify_range(part, std::move(slice), make_submitter_id(this)),
+        counter));
+  }
+  Status status;
+  for (Future<Status>& part : parts) {
+    const Status part_status = co_await part;
+    status = status.is_ok() ? part_status : status;
+  }
+  co_return status;
+}
+
 Future<> RequestQueue::serve_request(BlockRequest request, Future<Semaphore::Permit> permit,
                                      std::shared_ptr<OverwriteTracker> overwrites) {
   if (!permit.is_ready()) {
@@ -406,23 +425,21 @@ Future<> RequestQueue::serve_request(BlockRequest request, Future<Semaphore::Per
         data.push_back(Buffer::allocate(request.range.size_bytes));
         co_await copy_from_guest(device_, request.chain.readable, data);
       }
-      Buffer payload = data.empty() ? Buffer() : std::move(data.front());
-      std::optional<RepeatedModification> repeated;
+      FetchCounter counter{};
       if (overwrites) [[unlikely]] {
-        FetchCounter counter{};
         device_.access_memory(
             [&] { counter = FetchCounter{ring_->get_fetch_counter(request.chain.head)}; });
-        repeated.emplace(shared_.volume, *overwrites, counter, request.range, payload);
-        while (!repeated->is_prepared()) {
-          co_await repeated->prepare_submission();
+        while (overwrites->has_pending_overwrite(request.range, counter)) {
+          co_await overwrites->wait_for_change();
         }
       }
       if (!device_.failure.is_ok()) {
         co_return;
       }
-      Future<Status> modification = repeated
-                                        ? repeated->submit_parts(make_submitter_id(this))
-                                        : submit_modification(request.range, std::move(payload));
+      Buffer payload = data.empty() ? Buffer() : std::move(data.front());
+      Future<Status> modification =
+          overwrites ? repeat_modification(request.range, std::move(payload), *overwrites, counter)
+                     : submit_modification(request.range, std::move(payload));
       const absl::Cleanup abandon_if_cancelled = [&] {
         if (!modification.is_ready()) {
           shared_.abandon_modification(std::move(modification), make_submitter_id(this));

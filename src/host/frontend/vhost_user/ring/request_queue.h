@@ -95,6 +95,9 @@ class RequestQueue final {
   // `overwrites` is set if an earlier process may have executed it.
   Future<> serve_request(BlockRequest request, Future<Semaphore::Permit> permit,
                          std::shared_ptr<OverwriteTracker> overwrites = nullptr);
+  // Submits the parts of the write that `overwrites` leaves.
+  Future<Status> repeat_modification(ByteRange range, Buffer data, OverwriteTracker& overwrites,
+                                     FetchCounter counter);
   Future<Status> submit_modification(ByteRange range, Buffer data);
   // For a request beyond the volume's known size. Later ones pass it.
   Future<> serve_deferred_request(BlockRequest request, Future<> size_refresh);
