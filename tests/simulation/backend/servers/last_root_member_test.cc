@@ -25,6 +25,29 @@ TEST_F(LastRootMemberTest, ExchangedDisksThatReturnNeedNoOperator) {
   EXPECT_THAT(read_on_new_host({0, 1}), ElementsAre(7));
 }
 
+// The returned disk is an outgoing member, whose handover waits for the disk that replaced it.
+TEST_F(LastRootMemberTest, ReturnedDiskRejoinsWhileAnotherNodeIsDown) {
+  start_three_servers();
+  write_blocks({0, 1}, 7);
+  holder_ = nullptr;
+  Drives original_drives = empty_drives({0});
+  ASSERT_TRUE(wait_until_healthy());
+  cluster_->stop_server(get_server(1));
+  get_simulator().run_for(3s);
+  exchange_drives(original_drives);
+
+  const Stamps stamps = read_on_new_host({0, 1});
+  EXPECT_THAT(stamps, ::testing::Each(7));
+  cluster_->start_server(get_server(1));
+  const bool is_third_node_enough = wait_until_healthy();
+  expect_at_most("operator_step_count",
+                 !stamps.empty()        ? 0
+                 : is_third_node_enough ? 1
+                                        : 2,
+                 0, ExpectedFailure{.regression_limit = 1});
+  EXPECT_THAT(read_on_new_host({0, 1}), ElementsAre(7));
+}
+
 // The restarted member cannot rule out its own rollback.
 TEST_F(LastRootMemberTest, RestartedMemberWaitsUntilTheLostOneIsReplaced) {
   start_three_servers();
