@@ -45,3 +45,17 @@ deleted manifest's indexes, which explains those. A resumed creation of 4020294 
 
 **Limits.** A backup whose indexes all belong to another one too leaves no evidence, and no data of its own. A deletion whose indexes are unknown frees every orphan: one of a damaged backup, of an incomplete
 one of 4020294, from a full repository, or by the program of 4020294.
+
+## Shared indexes
+
+**Found by** an independent tester (a model) of these fixes: `deletion_frees_shared_index_of_lost_manifest.py`. The recovered backup was damaged after the deletion of another one.
+
+**Cause.** An unchanged region's index belongs to both manifests, so the deleted one's marker explained it.
+
+**Fix.** While a group has an orphan, its collection also keeps the indexes of 4020294 that a marker names, and that marker. The first collection without an orphan frees them.
+`DeletionKeepsTheIndexesThatARemovedManifestShares` failed before.
+
+**Cost.** Until then, a deleted backup of 4020294 frees no space, and each creation in the group runs a collection.
+
+**Open.** `verify` reports no orphan while the group has a damaged backup (`RemovedManifestIsReportedBesideADamagedBackup`, an expected failure). Nothing says which indexes that backup had,
+so the report would advise the removal of indexes that it needs. No deletion of an intact backup frees data meanwhile.

@@ -13,4 +13,4 @@ The blocks stay listed, and the copy has `has_outdated_blocks`. Only the leaf re
 
 **Cost.** With a lost leaf, a salvage reads all leaves and all summaries once more. With any unreadable block, it loads the map once more.
 
-**Limits.** These blocks are still zeroed and listed: those of a leaf with several pages of which some survive, and, if another layer has lost its root or a commit, those of an intact ancestor's lost leaf.
+**Limits.** These blocks are still zeroed and listed: those of a leaf with several pages of which some survive (`RemainingStateHasTheBlocksOfAPartlyLostLeaf`, an expected failure), and, if another layer has lost its root or a commit, those of an intact ancestor's lost leaf.

@@ -35,6 +35,20 @@ class Collector {
 
   const std::set<BackupEntry>& get_members() const { return members_; }
 
+  // True if the marker names an index that is kept only for a missing manifest. Without the marker,
+  // that index would become an orphan.
+  Result<bool> is_marker_needed(const BackupEntry& marker) const {
+    if (deferred_ids_.empty()) {
+      return false;
+    }
+    const auto contents = read_deletion_markers(repository_, {marker});
+    RETURN_IF_ERROR(contents);
+    return !contents->empty() &&
+           std::ranges::any_of(contents->front().object_ids(), [this](const std::string& id) {
+             return deferred_ids_.contains(id);
+           });
+  }
+
   // Returns false if a creation is in progress.
   Result<bool> find_unreferenced_objects(std::vector<std::string>& ids) {
     auto stored_ids = repository_.store.list_objects(entry_.make_data_key(""));
@@ -67,11 +81,29 @@ class Collector {
     std::erase_if(ids, [this](const std::string& id) { return live_ids_.contains(id); });
   }
 
+  // A missing manifest may share any index of its release with the deleted backups.
+  Status find_deferred_indexes(const std::vector<proto::BackupDeletion>& markers,
+                               std::vector<std::string> garbage) {
+    std::set<std::string> named_ids;
+    for (const proto::BackupDeletion& marker : markers) {
+      named_ids.insert(marker.object_ids().begin(), marker.object_ids().end());
+    }
+    std::erase_if(garbage, [&](const std::string& id) { return !named_ids.contains(id); });
+    auto ids = select_orphaned_indexes(repository_, entry_, garbage, /*markers=*/{});
+    RETURN_IF_ERROR(ids);
+    deferred_ids_ = *std::move(ids);
+    return {};
+  }
+
   Status keep_orphaned_indexes(const std::vector<proto::BackupDeletion>& markers,
                                std::vector<std::string>& garbage) {
-    const auto orphaned_ids = select_orphaned_indexes(repository_, entry_, garbage, markers);
-    RETURN_IF_ERROR(orphaned_ids);
-    for (const std::string& id : *orphaned_ids) {
+    auto kept_ids = select_orphaned_indexes(repository_, entry_, garbage, markers);
+    RETURN_IF_ERROR(kept_ids);
+    if (!kept_ids->empty()) {
+      RETURN_IF_ERROR(find_deferred_indexes(markers, garbage));
+      kept_ids->insert(deferred_ids_.begin(), deferred_ids_.end());
+    }
+    for (const std::string& id : *kept_ids) {
       // A concurrent deletion may have removed it since.
       if (const Status status = add_live_index(id); !is_damage(status)) {
         RETURN_IF_ERROR(status);
@@ -176,6 +208,8 @@ class Collector {
   std::set<BackupEntry> members_;
   std::set<BackupEntry> live_entries_;  // live_ids_ has their objects.
   std::set<std::string> live_ids_;
+  std::set<std::string>
+      deferred_ids_;  // Deleted backups' indexes that stay while an orphan exists.
 };
 
 // It does not rely on the stored copies of `own_markers`, which a concurrent collection may have
@@ -194,7 +228,11 @@ Result<bool> collect_group(const Repository& repository, const BackupEntry& entr
     RETURN_IF_ERROR(
         ignore_no_space(update_roster(repository, entry.group, collector.get_members())));
     for (const BackupEntry& marker : *markers) {
-      RETURN_IF_ERROR(repository.store.delete_object(marker.make_key(kDeletedDirectory)));
+      const Result<bool> is_needed = collector.is_marker_needed(marker);
+      RETURN_IF_ERROR(is_needed);
+      if (!*is_needed) {
+        RETURN_IF_ERROR(repository.store.delete_object(marker.make_key(kDeletedDirectory)));
+      }
     }
   }
   return is_collected;

@@ -226,6 +226,32 @@ TEST_F(EarlierReleaseTest, DeletionOfAnInterruptedCreationKeepsTheDataOfARemoved
   }
 }
 
+TEST_F(EarlierReleaseTest, DeletionKeepsTheIndexesThatARemovedManifestShares) {
+  history_ = {{{0, 1}, {kRegionBytes, 2}}, {{0, 1}, {kRegionBytes, 3}}};
+  reset_earlier_repository();
+  auto manifest = extract_manifest("vm@0");
+  const std::vector<std::string> problems = list_problems();
+  ASSERT_EQ(problems.size(), 1);
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_TRUE(delete_numbered_backup(1).is_ok());
+    EXPECT_EQ(list_problems(), problems);
+  }
+  store_.objects.insert(std::move(manifest));
+  EXPECT_THAT(list_problems(), testing::IsEmpty());
+  EXPECT_THAT(check_complete_backups(), testing::ElementsAre("vm@0"));
+  ASSERT_TRUE(delete_numbered_backup(0).is_ok());
+  EXPECT_THAT(store_.objects, testing::IsEmpty());
+}
+
+// The unreferenced indexes of vm@0 may all belong to vm@1, which is confirmed and so damaged.
+TEST_F(EarlierReleaseTest, RemovedManifestIsReportedBesideADamagedBackup) {
+  extract_manifest("vm@0");
+  ASSERT_TRUE(create_numbered_backup(1).is_ok());
+  extract_manifest("vm@1");
+  expect_at_least("reported_manifest_count", static_cast<double>(list_problems().size()), 2,
+                  ExpectedFailure{.regression_limit = 1});
+}
+
 // Nothing says which indexes a damaged manifest had.
 TEST_F(EarlierReleaseTest, EveryDeletionKeepsTheDataOfARemovedManifest) {
   int lost_backup_count = 0;

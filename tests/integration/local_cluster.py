@@ -180,6 +180,13 @@ class LocalCluster:
         return figures
 
 
+def create_client_config(cluster: LocalCluster, name: str, role: str) -> Path:
+    cluster.run("certificate", "issue", name, "--role", role, "--directory", cluster.directory)
+    path = cluster.directory / f"{name}.toml"
+    path.write_text(cluster.config.read_text().replace("admin.", f"{name}."))
+    return path
+
+
 class Volume:
     def __init__(self, cluster: LocalCluster, name: str) -> None:
         self.cluster = cluster

@@ -251,8 +251,7 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
                               Response* response) {
     const Caller caller{get_grpc_peer(*context), get_grpc_peer_chain(*context), context->peer()};
     AuditRecord audit(caller.identity, caller.address, *request);
-    if (const Status permission = authorize_call(caller.identity, get_method_name(*request));
-        !permission.is_ok()) {
+    if (const Status permission = authorize_call(caller.identity, *request); !permission.is_ok()) {
       Status denial = check_log();
       if (denial.is_ok()) {
         denial = permission;

@@ -5,6 +5,7 @@
 #include "io/tls/tls_test_fixture.h"
 #include "manager/api/admin_client.h"
 #include "manager/api/admin_server.h"
+#include "manager/api/operator_roles.h"
 
 namespace twinblk {
 namespace {
@@ -211,6 +212,16 @@ TEST_F(AdminTest, CallMovesToNextManagerWhenServerStops) {
   EXPECT_CALL(second_manager, show_volume).WillOnce(echo_name);
   EXPECT_TRUE(show_volume({first, second}, admin_tls).is_ok());
   EXPECT_FALSE(promise.has_future());
+}
+
+TEST(OperatorRolesTest, ReadOnlyRoleMaySendOnlyAnEmptyBindCommand) {
+  const PeerIdentity caller{"reader", "read-only"};
+  api::BindCommandRequest request;
+  EXPECT_TRUE(authorize_call(caller, request).is_ok());
+  EXPECT_FALSE(authorize_call({"host0", "host"}, request).is_ok());
+  EXPECT_FALSE(authorize_call(caller, api::DeleteVolumeRequest()).is_ok());
+  request.set_ended_command_id(1);
+  EXPECT_EQ(authorize_call(caller, request).get_code(), ErrorCode::kPermissionDenied);
 }
 
 TEST_F(AdminTest, CommandIsBoundAgainOnlyIfNoCallWasAbandoned) {

@@ -26,9 +26,12 @@ bool is_query_method(std::string_view method) {
          method.starts_with("Diff");
 }
 
-Status authorize_call(const PeerIdentity& caller, std::string_view method) {
+Status authorize_call(const PeerIdentity& caller, const google::protobuf::Message& request) {
   RETURN_IF_ERROR(check_revocation(caller));
-  const bool is_query = is_query_method(method);
+  const std::string_view method = get_method_name(request);
+  // An empty BindCommand only reads the metadata's version and counters, which a mapping needs.
+  const bool is_query =
+      is_query_method(method) || (method == "BindCommand" && request.ByteSizeLong() == 0);
   const bool is_volume_method = std::ranges::any_of(
       kVolumeOperatorObjects, [&](std::string_view object) { return method.ends_with(object); });
   if (caller.role == "admin" || (caller.role == "read-only" && is_query) ||

@@ -14,7 +14,7 @@ std::string_view get_method_name(const google::protobuf::Message& request);
 // True if the method changes nothing, and reveals no more than a listing.
 bool is_query_method(std::string_view method);
 
-// Fails with kPermissionDenied unless the caller's certificate allows the method.
-Status authorize_call(const PeerIdentity& caller, std::string_view method);
+// Fails with kPermissionDenied unless the caller's certificate allows the request.
+Status authorize_call(const PeerIdentity& caller, const google::protobuf::Message& request);
 
 }  // namespace twinblk

@@ -14,7 +14,7 @@ import pytest
 
 from driver_installation import find_server_pid
 from known_bugs import expect_known_bug
-from local_cluster import MIB, LocalCluster, Volume, run_program, wait_until
+from local_cluster import MIB, LocalCluster, Volume, create_client_config, run_program, wait_until
 from namespaces import enter_namespace
 from nbd_client import verify_bytes
 from volume_state import pause_and_wait
@@ -171,12 +171,14 @@ def test_stalled_mapping_answers_stat(cluster: LocalCluster, tmp_path: Path) -> 
         assert "is in use; unmount or close it" in unmap.result(20)
 
 
+@pytest.mark.parametrize("role", ["admin", "read-only"])
 def test_mapping_waits_while_a_manager_answers_from_an_emptied_etcd(
-    cluster: LocalCluster, tmp_path: Path
+    cluster: LocalCluster, tmp_path: Path, role: str
 ) -> None:
     mapping = Mapping(cluster.create_volume(MIB).attach("host0"), tmp_path)
+    config = create_client_config(cluster, "mapper", role)
     with enter_namespace("mnt"), ExitStack() as stack:
-        device = mapping.run_command("map")
+        device = mapping.run_command("map", "--config", str(config))
         stack.callback(mapping.run_command, "unmap")
         cluster.kill_nodes(cluster.get_nodes())
         cluster.erase_data_directory("etcd0")

@@ -8,18 +8,11 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import MIB, LocalCluster, run_twinblk, wait_until
+from local_cluster import MIB, LocalCluster, create_client_config, run_twinblk, wait_until
 from nbd_client import verify_bytes, write_bytes
 
 REVOCATION_TIMEOUT_SECONDS = 10
 SERVERS = ("host0", "storage0", "manager0")
-
-
-def create_client_config(cluster: LocalCluster, name: str, role: str) -> Path:
-    cluster.run("certificate", "issue", name, "--role", role, "--directory", cluster.directory)
-    path = cluster.directory / f"{name}.toml"
-    path.write_text(cluster.config.read_text().replace("admin.", f"{name}."))
-    return path
 
 
 def connect_as(cluster: LocalCluster, client: str, server: str) -> ssl.SSLSocket:

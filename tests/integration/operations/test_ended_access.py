@@ -7,8 +7,8 @@ from pathlib import Path
 import grpc
 import pytest
 
-from local_cluster import MIB, LocalCluster, run_twinblk, wait_until
-from test_access_control import connect_as, create_client_config, is_closed_within
+from local_cluster import MIB, LocalCluster, create_client_config, run_twinblk, wait_until
+from test_access_control import connect_as, is_closed_within
 from test_security import install_certificate, replace_authorities
 
 

@@ -435,6 +435,29 @@ TEST_F(DamagedMapTest, RemainingStateHasTheBlocksOfALostLeaf) {
   EXPECT_THAT(read_remains(*volume, {0, 4000}), Each(10));
 }
 
+// The versions of one block fill several pages of a leaf. A salvage zeroes an unreadable block.
+TEST_F(DamagedMapTest, RemainingStateHasTheBlocksOfAPartlyLostLeaf) {
+  constexpr std::uint64_t kSnapshotCount = 600;
+  for (std::uint64_t value = 1; value <= kSnapshotCount; ++value) {
+    write_blocks({0, 1}, value);
+    take_snapshot(value);
+  }
+  release_volume();
+  holder.reset();
+  ASSERT_NO_FATAL_FAILURE(lose_page(find_first_leaf()));
+  int unreadable_count = 0;
+  for (const std::uint64_t snapshot_id : {std::uint64_t{1}, kSnapshotCount}) {
+    const auto volume = open_remains({.root = storage.root, .snapshot_id = snapshot_id});
+    if (run_operation(volume->read({0, 1})).is_ok()) {
+      EXPECT_THAT(read_remains(*volume, {0, 1}), ElementsAre(snapshot_id));
+    } else {
+      ++unreadable_count;
+    }
+  }
+  expect_at_most("unreadable_snapshot_count", unreadable_count, 0,
+                 ExpectedFailure{.regression_limit = 1});
+}
+
 TEST_F(DamagedMapTest, LostLeafYieldsNoDeadPageAndIsUnverifiedUntilItIsOverwritten) {
   write_blocks({0, 4000}, 10);
   write_blocks({5, 1}, 11);

@@ -245,6 +245,38 @@ TEST_F(LostMetadataSalvageTest, EverySnapshotBeforeTheLostRecordCanBeAttached) {
   }
 }
 
+TEST_F(LostMetadataSalvageTest, SnapshotBetweenTheCheckpointAndTheLostRecordCanBeCloned) {
+  start_cluster({0, 64});
+  write_checkpoint();
+  write_blocks("source", {10, 2}, 2);
+  create_snapshot("source@old");
+  apply_command(&Manager::destage_volume, "source");
+  write_blocks("source", {11, 1}, 3);
+  apply_command(&Manager::destage_volume, "source");
+  ASSERT_NO_FATAL_FAILURE(corrupt_last_commit_record());
+  restart_owner();
+  simulator.run_for(20s);
+  ASSERT_EQ(apply_command(&Manager::show_volume, "source").state(), "refused");
+  ASSERT_OK(
+      get_status(run_command(&Manager::create_volume, make_clone_request("clone", "source@old"))));
+  attach_volume("clone", "host1");
+  write_blocks("clone", {12, 1}, 4);
+  const auto verify_clone = [this] {
+    EXPECT_EQ(read_blocks("clone", {0, 10}), 1);
+    EXPECT_EQ(read_blocks("clone", {10, 2}), 2);
+    EXPECT_EQ(read_blocks("clone", {12, 1}), 4);
+    EXPECT_EQ(read_blocks("clone", {13, 51}), 1);
+  };
+  verify_clone();
+  delete_volume("source");
+  simulator.run_for(30s);
+  apply_command(&Manager::detach_volume, "clone");
+  attach_volume("clone", "host2");
+  verify_clone();
+  apply_command(&Manager::flatten_volume, "clone");
+  verify_clone();
+}
+
 TEST_F(LostMetadataSalvageTest, SnapshotOfALostCheckpointIsRefused) {
   start_cluster({0, 64});
   create_snapshot("source@old");
