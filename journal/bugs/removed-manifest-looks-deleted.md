@@ -59,3 +59,6 @@ one of 4020294, from a full repository, or by the program of 4020294.
 
 **Open.** `verify` reports no orphan while the group has a damaged backup (`RemovedManifestIsReportedBesideADamagedBackup`, an expected failure). Nothing says which indexes that backup had,
 so the report would advise the removal of indexes that it needs. No deletion of an intact backup frees data meanwhile.
+
+The same tester showed the accepted false report with `verify_reports_leftover_of_resumed_old_backup.py`: 4020294 resumes a creation with another parent, and leaves the first attempt's index. A removed
+manifest leaves the same objects, so nothing can tell them apart, and without the report a deletion loses data. The message names both causes. `IndexOfItsResumedCreationIsNoProblem` is an expected failure.

@@ -20,3 +20,11 @@ cluster and the repository alike, so that copy ends however long it takes. The t
 **Rejected.** Reading the stored part through the relay host, which would show progress: its caches can hide a loss.
 
 **Cost.** A resumed restore can run longer than `--timeout`. It copies everything again if its check exceeds that, or if stripes are unreachable.
+
+## Blocks that are lost in the log
+
+**Found by** a tester of that rule (a model), with `resumed_restore_skips_lost_log_blocks.py`. The check reads only the storage nodes, but the cursor also covers the dirty data.
+
+**Fix.** The staging volume is destaged before the check, within the same timeout. The test's case `host` failed before, and the script passes.
+
+**Cost.** A resumed restore waits for that destage, and starts again if it exceeds `--timeout`.

@@ -297,6 +297,21 @@ TEST_F(EarlierReleaseTest, ResumedOrDeletedCreationLeavesNoOrphan) {
   }
 }
 
+// Its first attempt had another parent. A removed manifest leaves the same objects.
+TEST_F(EarlierReleaseTest, IndexOfItsResumedCreationIsNoProblem) {
+  const BackupEntry entry = *repository_.find_backup("vm@1");
+  const std::string index_id = repository_.read_manifest(entry)->regions(0).object_id();
+  auto index = *repository_.read_message<proto::BackupIndex>(entry.make_data_key(index_id));
+  ASSERT_GT(index.packs_size(), 1);
+  index.mutable_packs()->DeleteSubrange(0, 1);
+  const std::string id = repository_.key.compute_id("index " + index.SerializeAsString());
+  ASSERT_TRUE(repository_.write_message(entry.make_data_key(id), index).is_ok());
+  const std::vector<std::string> problems = list_problems();
+  EXPECT_THAT(problems, testing::Each(HasSubstr("resumed or cancelled creation")));
+  expect_at_most("problem_count", static_cast<double>(problems.size()), 0,
+                 ExpectedFailure{.regression_limit = 1});
+}
+
 TEST_F(EarlierReleaseTest, ItsDeletionOfAConfirmedBackupIsNamedAsAPossibleCause) {
   ASSERT_TRUE(create_numbered_backup(1).is_ok());
   const std::string key = extract_manifest("vm@0").key();

@@ -82,6 +82,16 @@ Status require_unused_name(TransferSession& session, const std::string& name) {
   return status.get_code() == ErrorCode::kNotFound ? Status() : status;
 }
 
+// A check reads only the storage nodes, and the cursor also covers the log.
+Result<api::VolumeCheck> check_stored_part(TransferSession& session, const std::string& name) {
+  api::DestageVolumeRequest destage_request;
+  destage_request.set_name(name);
+  RETURN_IF_ERROR(session.call_manager<api::Volume>(destage_request));
+  api::CheckVolumeRequest check_request;
+  check_request.set_name(name);
+  return session.call_manager<api::VolumeCheck>(check_request);
+}
+
 // A resumed attempt skips its stored part, so that is kept only if a check has read all of it.
 // Neither the check nor a second copy of that part lets a later attempt start further on. The
 // timeout therefore limits only the time without progress.
@@ -89,9 +99,7 @@ Status delete_unverified_attempt(TransferSession& session, const std::string& na
   if (require_unused_name(session, name).is_ok()) {
     return {};
   }
-  api::CheckVolumeRequest request;
-  request.set_name(name);
-  const auto check = session.call_manager<api::VolumeCheck>(request);
+  const Result<api::VolumeCheck> check = check_stored_part(session, name);
   const ErrorCode code = check.get_status().get_code();
   if (!check.is_ok() && code != ErrorCode::kCorruption && code != ErrorCode::kTimeout) {
     return code == ErrorCode::kNotFound ? Status() : check.get_status();

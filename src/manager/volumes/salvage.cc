@@ -395,6 +395,25 @@ Future<Status> salvage_into_target(Operation& operation,
   co_return co_await completion;
 }
 
+// The refusal of an incomplete copy raises its attachment generation from 0 to 1, since the record
+// may precede the completion. Nothing then shows which of its blocks were copied.
+Future<Status> list_blocks_of_incomplete_source(Operation& operation, const NamedVolume& source,
+                                                NamedVolume& target) {
+  if (!source.name.has_salvage() || source.name.salvage().is_complete() ||
+      !is_unverified(source.get_record()) || source.get_record().attachment().generation() != 1) {
+    co_return Status();
+  }
+  const BlockRange all_blocks{0, divide_rounding_up(target.get_record().size_bytes(), kBlockSize)};
+  proto::Salvage& salvage = *target.name.mutable_salvage();
+  salvage.set_has_outdated_blocks(true);
+  salvage.clear_unreadable_run_lengths();
+  salvage.clear_unreadable_block_count();
+  append_unreadable_ranges({all_blocks}, salvage);
+  const Result<proto::NameRecord> stored = co_await operation.context.records.write_record(
+      make_name_key(target.get_record().name()), target.name);
+  co_return stored.get_status();
+}
+
 }  // namespace
 
 Future<bool> check_snapshot_survives_lost_map(Operation& operation, std::uint64_t volume_id,
@@ -437,6 +456,8 @@ Future<Result<admin::v1::Volume>> try_salvage_volume(
         co_await salvage_into_target(operation, request, source->get_record(), target);
     CO_RETURN_IF_ERROR(status);
   }
+  const Status status = co_await list_blocks_of_incomplete_source(operation, *source, *target);
+  CO_RETURN_IF_ERROR(status);
   admin::v1::Volume volume = describe_volume(target->name, target->get_record());
   describe_unreadable_ranges(target->name.salvage(), volume);
   co_return volume;

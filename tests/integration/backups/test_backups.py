@@ -252,9 +252,9 @@ def test_killed_backup_resumes_through_s3_errors_and_paged_listings(
     assert "SignatureDoesNotMatch" in repository.get_error("list")
 
 
-def erase_encrypted_blocks(cluster: LocalCluster) -> None:
+def erase_encrypted_blocks(cluster: LocalCluster, role: str) -> None:
     """Only ciphertext has nearly all byte values."""
-    for node in cluster.get_nodes("storage").values():
+    for node in cluster.get_nodes(role).values():
         for path in filter(Path.is_file, Path(node["data_directory"]).rglob("*")):
             # SEEK_DATA fails after the last data.
             with path.open("r+b", buffering=0) as file, contextlib.suppress(OSError):
@@ -264,12 +264,14 @@ def erase_encrypted_blocks(cluster: LocalCluster) -> None:
                         os.pwrite(file.fileno(), bytes(4 * KIB), offset)
 
 
-@pytest.mark.parametrize("is_stored_part_lost, has_short_timeout",
-                         [(False, False), (True, False), (True, True)])
+@pytest.mark.parametrize("erased_role, has_short_timeout",
+                         [(None, False), ("storage", False), ("storage", True), ("host", False)])
 def test_restore_survives_its_host_and_resumes_after_a_kill(
-    cluster: LocalCluster, scratch_directory: Path, is_stored_part_lost: bool,
+    unstarted_cluster: LocalCluster, scratch_directory: Path, erased_role: str | None,
     has_short_timeout: bool
 ) -> None:
+    cluster = unstarted_cluster
+    cluster.start(*(("--destage-delay", "1h") if erased_role == "host" else ()))
     repository = Repository(cluster, scratch_directory)
     volume = cluster.create_volume(24 * GIB, "vm").attach()
     blocks = [random.randbytes(4 * KIB) for _ in range(24)]
@@ -310,23 +312,31 @@ def test_restore_survives_its_host_and_resumes_after_a_kill(
             wait_until(lambda: supply_next_index() and len(indexes) == 20, "4 regions are read")
             cursor_time = time.monotonic() + CURSOR_INTERVAL_SECONDS
             host = cluster.run_json("volume", "list")[0]["attached_host"]
-            cluster.kill_nodes([host])
-            wait_until(supply_next_index, "a write fails")
-            wait_until(lambda: cluster.run_json("volume", "list")[0]["attached_host"] != host,
-                       "another host serves the restore")
+            if erased_role != "host":  # The data would be destaged while a host is down.
+                cluster.kill_nodes([host])
+                wait_until(supply_next_index, "a write fails")
+                wait_until(lambda: cluster.run_json("volume", "list")[0]["attached_host"] != host,
+                           "another host serves the restore")
             wait_until(lambda: time.monotonic() > cursor_time, "a cursor is due")
             wait_until(lambda: supply_next_index() and len(indexes) == 1, "one region remains")
         finally:
             process.kill()
     replace_pipe(next(iter(indexes)))
     cluster.run("volume", "show", "vm-a", expected_exit_code=1)
-    cluster.start_node(host)
+    if erased_role == "host":
+        hosts = list(cluster.get_nodes("host"))
+        cluster.kill_nodes(hosts)
+        erase_encrypted_blocks(cluster, erased_role)
+        for name in hosts:
+            cluster.start_node(name)
+    else:
+        cluster.start_node(host)
 
-    if is_stored_part_lost:
+    if erased_role == "storage":
         staging = Volume(cluster, cluster.run_json("volume", "list")[0]["name"])
         staging.destage()
         staging.detach()
-        erase_encrypted_blocks(cluster)
+        erase_encrypted_blocks(cluster, erased_role)
     if has_short_timeout:
         cluster.wait_until_healthy()
         create_pipes()
@@ -341,8 +351,7 @@ def test_restore_survives_its_host_and_resumes_after_a_kill(
                 process.kill()
     else:
         copied_bytes = repository.verify_restore("vm@a", blocks[0])["copied_bytes"]
-        assert (copied_bytes == 24 * 4 * KIB if is_stored_part_lost
-                else 0 < copied_bytes < 24 * 4 * KIB)
+        assert (copied_bytes == 24 * 4 * KIB if erased_role else 0 < copied_bytes < 24 * 4 * KIB)
     uri = Volume(cluster, "vm-a").attach("host1").nbd_uri
     for index, block in enumerate(blocks):
         verify_bytes(uri, block, index * GIB)

@@ -433,6 +433,24 @@ TEST_F(FullClusterSalvageTest, IncompleteCopyIsNotSalvaged) {
               HasSubstr("incomplete copy"));
 }
 
+// The restored record cannot show whether the first salvage has ended since.
+TEST_F(FullClusterSalvageTest, SalvageOfARefusedIncompleteCopyListsEveryBlock) {
+  ASSERT_FALSE(salvage_volume().is_ok());
+  take_backup();
+  ASSERT_NO_FATAL_FAILURE(refuse_volumes());
+  auto request = make_request<admin::v1::SalvageVolumeRequest>("copy");
+  request.set_target_name("second");
+  for (int count = 0; count < 2; ++count) {
+    const Result<admin::v1::Volume> second = run_command(&Manager::salvage_volume, request);
+    ASSERT_OK(second.get_status());
+    EXPECT_THAT(list_unreadable_ranges(*second),
+                ElementsAre(BlockRange{0, second->size_bytes() / kBlockSize}));
+    const admin::v1::Volume stored = apply_command(&Manager::show_volume, "second");
+    EXPECT_TRUE(stored.has_outdated_blocks());
+    EXPECT_EQ(stored.unreadable_bytes(), stored.size_bytes());
+  }
+}
+
 TEST_F(LostMetadataSalvageTest, CopyHasTheBlocksOfALostLeafAndListsThem) {
   start_cluster({0, 64}, kMiB);
   write_blocks("source", {11, 1}, 3);
