@@ -171,12 +171,17 @@ def test_stalled_mapping_answers_stat(cluster: LocalCluster, tmp_path: Path) -> 
         assert "is in use; unmount or close it" in unmap.result(20)
 
 
+@pytest.mark.parametrize("role", ["admin", "read-only"])
 def test_mapping_waits_while_a_manager_answers_from_an_emptied_etcd(
-    cluster: LocalCluster, tmp_path: Path
+    cluster: LocalCluster, tmp_path: Path, role: str
 ) -> None:
     mapping = Mapping(cluster.create_volume(MIB).attach("host0"), tmp_path)
+    cluster.run("certificate", "issue", "mapper", "--role", role,
+                "--directory", next(cluster.directory.rglob("admin.crt")).parent)
+    config_path = cluster.directory / "mapper.toml"
+    config_path.write_text(cluster.config.read_text().replace("admin.", "mapper."))
     with enter_namespace("mnt"), ExitStack() as stack:
-        device = mapping.run_command("map")
+        device = mapping.run_command("map", "--config", str(config_path))
         stack.callback(mapping.run_command, "unmap")
         cluster.kill_nodes(cluster.get_nodes())
         cluster.erase_data_directory("etcd0")
@@ -187,7 +192,9 @@ def test_mapping_waits_while_a_manager_answers_from_an_emptied_etcd(
             time.sleep(2)
             has_failed = reader.poll() is not None
             os.kill(find_server_pid(mapping.directory), signal.SIGKILL)
-    assert not has_failed
+    with (expect_known_bug("read_only_mapping_trusts_an_emptied_etcd")
+          if role == "read-only" else nullcontext()):
+        assert not has_failed
 
 
 @pytest.mark.parametrize("host_outage", ["none", "after_the_end", "during_the_end"])

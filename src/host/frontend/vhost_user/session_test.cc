@@ -519,8 +519,14 @@ TEST(GuestMemoryTest, OnlyADaxDeviceIsAcceptedWithItsSizeAndAlignment) {
 
 // QEMU 11.1 never offers this feature, so it rejects the state of a guest that has negotiated it.
 TEST(VhostUserFeaturesTest, GuestCanMigrateToEveryQemu) {
-  expect_at_most("unportable_feature_count",
-                 std::popcount(kFeatures & make_bit(VIRTIO_BLK_F_SIZE_MAX)), 0,
+  // A new feature exceeds the limit until it is known to be portable, and is listed here.
+  constexpr std::uint64_t kPortableFeatures =
+      kFeatureLogAll | kFeatureProtocolFeatures | kFeatureEventIndex | kFeatureIndirect |
+      make_bit(VIRTIO_F_VERSION_1) | make_bit(VIRTIO_F_ANY_LAYOUT) |
+      make_bit(VIRTIO_BLK_F_SEG_MAX) | make_bit(VIRTIO_BLK_F_BLK_SIZE) |
+      make_bit(VIRTIO_BLK_F_TOPOLOGY) | make_bit(VIRTIO_BLK_F_MQ) | make_bit(VIRTIO_BLK_F_DISCARD) |
+      make_bit(VIRTIO_BLK_F_WRITE_ZEROES);
+  expect_at_most("unportable_feature_count", std::popcount(kFeatures & ~kPortableFeatures), 0,
                  ExpectedFailure{.regression_limit = 1});
 }
 
