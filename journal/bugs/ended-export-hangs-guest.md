@@ -28,7 +28,8 @@ The restart followed, as a second reader (a model) proposed. The frontend record
 running guest whose socket has not returned after a second. If that export has ended, it listens on the path until the guest or its holder connects, and fails every request.
 A wrong guess would fail a live guest's requests, so the read is linearizable, and a record that a restore has not verified decides nothing.
 The cases `restart` and `deletion_and_planned_restart` of that test cover it; the first was an expected failure. A record of an earlier release names neither export nor host, so the host takes the export from the socket's name,
-and requires that no host has it (the case `upgrade`, which failed before). Its guest still waits if that name is a hash, which a path above 107 bytes needs.
+and requires that no host has it (the case `upgrade`, which failed before). Its guest still waits if that name is a hash, which a path above 107 bytes needs,
+or if the volume was deleted or renamed: it could then be of another cluster with the same directory.
 
 That test timed out in 2 of 114 runs. The guest's kernel reported the failed read inside the line with a command's exit code, so the harness never saw that line.
 The test now silences the console, and the harness accepts a message before the line's end.

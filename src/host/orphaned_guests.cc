@@ -34,10 +34,13 @@ Future<bool> has_export_ended(ShardContext& context, const EarlierGuest& guest) 
   request.set_volume_id(volume_id);
   const auto view = co_await context.manager.call<proto::VolumeView>(request, kQueryInterval);
   if (!view.is_ok()) {
-    co_return view.get_status().get_code() == ErrorCode::kNotFound;
+    co_return guest.is_host_known&& view.get_status().get_code() == ErrorCode::kNotFound;
   }
   if (!guest.is_host_known) {
-    co_return !is_unverified(view->volume()) && !has_export_on_any_host(view->volume(), instance);
+    // Another cluster can share the directory, and has the same volume ids.
+    co_return guest.socket_path.ends_with(
+        fmt::format("/{}.{}.vhu", view->volume().name(), instance)) &&
+        !is_unverified(view->volume()) && !has_export_on_any_host(view->volume(), instance);
   }
   const std::uint64_t export_id = get_export_id(view->volume(), context.identity.host());
   co_return !is_unverified(view->volume()) &&
