@@ -6,6 +6,7 @@ import contextlib
 import contextvars
 import dataclasses
 import re
+import threading
 import time
 import tomllib
 from collections.abc import Callable, Iterator
@@ -76,11 +77,17 @@ def _convert_error(error: Any, manager_name: str) -> ApiError:
 
 
 class Client:
-    """Thread-safe. Every method raises ApiError."""
+    """Thread-safe. Every method raises ApiError.
 
-    def __init__(self, config_path: Path, timeout_seconds: float = 120):
+    At most `max_host_wait_count` calls at a time wait for an unreachable host. The others fail, so
+    that a dead host cannot occupy every thread of the caller.
+    """
+
+    def __init__(self, config_path: Path, timeout_seconds: float = 120,
+                 max_host_wait_count: int = 0):
         self.config_path = config_path.absolute()
         self._timeout_seconds = timeout_seconds
+        self._host_wait_slots = threading.Semaphore(max_host_wait_count)
         try:
             config = tomllib.loads(config_path.read_text(encoding="utf-8-sig"))
             self._managers = [(entry["name"], entry["address"]) for entry in config["managers"]]
@@ -136,7 +143,7 @@ class Client:
             if command is None:
                 return None
             try:
-                return self._call_available_manager(
+                return self._call_with_host_wait(
                     (command[0], command[1] | {"binding": binding}), state)
             except ApiError as error:
                 if state.has_abandoned_attempt:
@@ -144,6 +151,26 @@ class Client:
                     raise
                 if error.code != StatusCode.ABORTED or time.monotonic() > state.deadline:
                     raise
+
+    def _call_with_host_wait(self, command: Command, state: _CallState) -> Message:
+        """Repeats a command that is refused because its host is unreachable, if a slot is free."""
+        wait_deadline = min(state.deadline, time.monotonic() + HOST_RESTART_TIMEOUT_SECONDS)
+        has_slot = False
+        try:
+            while True:
+                try:
+                    return self._call_available_manager(command, state)
+                except ApiError as error:
+                    if (not error.is_host_unreachable()
+                            or time.monotonic() + 2 * HOST_POLL_INTERVAL_SECONDS > wait_deadline):
+                        raise
+                    has_slot = has_slot or self._host_wait_slots.acquire(blocking=False)
+                    if not has_slot:
+                        raise
+                time.sleep(HOST_POLL_INTERVAL_SECONDS)
+        finally:
+            if has_slot:
+                self._host_wait_slots.release()
 
     def _end_command(self, command_id: int) -> None:
         """Keeps an unanswered call from taking effect after its command has failed."""
@@ -168,10 +195,6 @@ class Client:
                 self._manager_index = (index + 1) % len(self._managers)
             # A last short attempt would replace the manager's explanation by a transport error.
             reserve_seconds = 1 if result.is_from_manager else 2 * RETRY_DELAY_SECONDS
-            if result.is_host_unreachable() and time.monotonic() + reserve_seconds < min(
-                    state.deadline, start_time + HOST_RESTART_TIMEOUT_SECONDS):
-                time.sleep(HOST_POLL_INTERVAL_SECONDS)
-                continue
             if not result.is_transient() or time.monotonic() + reserve_seconds > state.deadline:
                 raise result
             time.sleep(RETRY_DELAY_SECONDS)

@@ -18,6 +18,8 @@ from twinblk.protocol import Message
 
 MAX_WORKER_COUNT = 20
 MAX_IDLE_WORKER_COUNT = 4
+# Cinder repeats no call, so some wait for a host that restarts. Each can occupy a worker.
+MAX_HOST_WAIT_COUNT = 8
 
 
 class Worker:
@@ -37,7 +39,7 @@ class Worker:
 
 class WorkerClient(Client):
     def __init__(self, config_path: Path, timeout_seconds: float) -> None:
-        super().__init__(config_path, timeout_seconds)
+        super().__init__(config_path, timeout_seconds, MAX_HOST_WAIT_COUNT)
         self._idle_workers: list[Worker] = []
         self._worker_slots = threading.Semaphore(MAX_WORKER_COUNT)
 

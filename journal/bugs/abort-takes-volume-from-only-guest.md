@@ -21,9 +21,14 @@ If its latest process began a planned stop, the abort is now refused. After a cr
 (`test_abort_does_not_take_the_volume_from_the_only_guest_of_a_crashed_host`, an expected failure): it is the remedy for a dead destination, and Cinder needs it to delete that host's attachment.
 
 **The refusal broke Cinder**, as an independent tester (a model) showed with `cinder_cannot_fence_idle_destination.py`: deleting the destination's attachment failed and fenced nothing.
-The driver now detaches the volume after that refusal, as it does once the guest has written (`test_destination_is_disconnected_although_a_manager_refuses_the_abort`, which failed before).
-That also ends the export of the source, which has no client, so a source VM that is disconnected at that moment needs a new connection.
+This is open (`test_destination_is_disconnected_although_a_manager_refuses_the_abort`, an expected failure). The failure is reported, and the volume keeps both exports.
+
+- Tried and reverted: the driver detached the volume after that refusal. That also ended the source's export. A source without a client can still have a running VM, which reconnects after
+  its host's restart, or over NBD only at its next request. That VM lost its disk while Cinder answered 200, as an independent tester (a model) showed with
+  `cinder_rollback_detaches_source_guest.py`. The same test now requires that the source keeps its export, which failed with the attempt.
+- Rejected: a forced attach to the source with `keep_migration_export`. A manager of an earlier release would give the source a new export, with the same effect on its VM.
+- Untried: a `force` field in `AbortMigrationRequest` that skips the check, which the driver always sets.
 
 **Test.** `test_abort_does_not_take_the_volume_from_the_only_guest`.
 
-**Cost.** Such an abort waits for a survey of both hosts.
+**Cost.** Such an abort waits for a survey of both hosts. If the source has no client, Cinder cannot delete the attachment of a stopped destination until that host runs.

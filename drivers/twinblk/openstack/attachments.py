@@ -6,7 +6,7 @@ live migration adds the destination's connection first.
 
 from collections.abc import Collection
 
-from twinblk.client import ApiError, Client, Command, ignore_not_found
+from twinblk.client import Client, Command, ignore_not_found
 from twinblk.protocol import Message
 
 OPEN_PHASES = ("prepared", "moved", "returning")
@@ -33,11 +33,9 @@ def disconnect_host(client: Client, name: str, host: str, unused_host: str | Non
 
     That other host loses the volume too if it is `unused_host`.
     """
-    is_source_unused = False
-
     def choose_command(volume: Message) -> Command | None:
         if volume.migration_phase in OPEN_PHASES and host == volume.migration_destination:
-            return "DetachVolume" if is_source_unused else "AbortMigration", {}
+            return "AbortMigration", {}
         if volume.migration_phase in OPEN_PHASES and host == volume.migration_source:
             if volume.migration_destination == unused_host:
                 return "DetachVolume", {}
@@ -53,11 +51,4 @@ def disconnect_host(client: Client, name: str, host: str, unused_host: str | Non
         return None
 
     with ignore_not_found():
-        try:
-            client.change_volume(name, choose_command)
-        except ApiError as error:
-            # A manager refuses an abort that would return the volume to a host without a guest.
-            is_source_unused = "and no guest is connected on " in str(error)
-            if not is_source_unused:
-                raise
-            client.change_volume(name, choose_command)
+        client.change_volume(name, choose_command)
