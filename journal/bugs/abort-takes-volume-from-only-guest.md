@@ -19,6 +19,8 @@ A manager cannot tell that from a crashed host process whose VM waits, for which
 **A destination that restarts** gave no report, so the abort proceeded, as an independent tester (a model) showed with `abort_during_destination_restart_takes_volume.py`.
 If its latest process began a planned stop, the abort is now refused. After a crash, and until a started host has its guest again, it still proceeds
 (`test_abort_does_not_take_the_volume_from_the_only_guest_of_a_crashed_host`, an expected failure): it is the remedy for a dead destination, and Cinder needs it to delete that host's attachment.
+An independent tester (a model) hit the startup window of a planned restart with four concurrent loops of aborts (`abort_at_destination_startup_takes_volume.py`).
+Requiring `is_unused` from a running destination is untried: it would also refuse more of Cinder's deletions, as described below.
 
 **The refusal broke Cinder**, as an independent tester (a model) showed with `cinder_cannot_fence_idle_destination.py`: deleting the destination's attachment failed and fenced nothing.
 This is open (`test_destination_is_disconnected_although_a_manager_refuses_the_abort`, an expected failure). The failure is reported, and the volume keeps both exports.
