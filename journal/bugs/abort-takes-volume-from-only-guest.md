@@ -19,11 +19,18 @@ A manager cannot tell that from a crashed host process whose VM waits, for which
 **A destination that restarts** gave no report, so the abort proceeded, as an independent tester (a model) showed with `abort_during_destination_restart_takes_volume.py`.
 If its latest process began a planned stop, the abort is now refused. After a crash, and until a started host has its guest again, it still proceeds
 (`test_abort_does_not_take_the_volume_from_the_only_guest_of_a_crashed_host`, an expected failure): it is the remedy for a dead destination, and Cinder needs it to delete that host's attachment.
+An independent tester (a model) hit the startup window of a planned restart with four concurrent loops of aborts (`abort_at_destination_startup_takes_volume.py`).
+Requiring `is_unused` from a running destination is untried: it would also refuse more of Cinder's deletions, as described below.
 
 **The refusal broke Cinder**, as an independent tester (a model) showed with `cinder_cannot_fence_idle_destination.py`: deleting the destination's attachment failed and fenced nothing.
-The driver now detaches the volume after that refusal, as it does once the guest has written (`test_destination_is_disconnected_although_a_manager_refuses_the_abort`, which failed before).
-That also ends the export of the source, which has no client, so a source VM that is disconnected at that moment needs a new connection.
+This is open (`test_destination_is_disconnected_although_a_manager_refuses_the_abort`, an expected failure). The failure is reported, and the volume keeps both exports.
+
+- Tried and reverted: the driver detached the volume after that refusal. That also ended the source's export. A source without a client can still have a running VM, which reconnects after
+  its host's restart, or over NBD only at its next request. That VM lost its disk while Cinder answered 200, as an independent tester (a model) showed with
+  `cinder_rollback_detaches_source_guest.py`. The same test now requires that the source keeps its export, which failed with the attempt.
+- Rejected: a forced attach to the source with `keep_migration_export`. A manager of an earlier release would give the source a new export, with the same effect on its VM.
+- Untried: a `force` field in `AbortMigrationRequest` that skips the check, which the driver always sets.
 
 **Test.** `test_abort_does_not_take_the_volume_from_the_only_guest`.
 
-**Cost.** Such an abort waits for a survey of both hosts.
+**Cost.** Such an abort waits for a survey of both hosts. If the source has no client, Cinder cannot delete the attachment of a stopped destination until that host runs.
