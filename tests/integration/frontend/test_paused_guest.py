@@ -16,7 +16,7 @@ from holder_process import (
 from known_bugs import expect_known_bug
 from local_cluster import BINARY, GIB, MIB, LocalCluster, run_program, wait_until
 from migrating_guest import MigratingGuest, MonitoredGuest
-from nbd_client import connect_nbd
+from nbd_client import connect_nbd, verify_bytes
 from volume_state import pause_and_wait, wait_for_report
 
 
@@ -135,6 +135,8 @@ def test_resumed_guest_survives_later_restarts(
             lambda: has_progress(guest.source)
             or "has not returned" in str(cluster.run_json("status")),
             "the guest continues or is reported")
+        # The regression limit: the guest only waits, and gets no error or wrong data.
+        guest.source.run_command("[ ! -e /tmp/failed ] && ! dmesg | grep -i 'I/O error'")
         with expect_known_bug("paused_vm_loses_holder"):
             assert has_progress(guest.source)
 
@@ -289,9 +291,13 @@ def test_guest_that_is_paused_while_its_host_is_down_migrates(
             with connect_nbd(volume.attach().nbd_uri) as handle:
                 wait_until(lambda: handle.pread(4, 0) == b"data", "QEMU starts the paused ring")
 
+        def check_source() -> None:
+            guest.source.execute_qmp("cont")
+            guest.source.run_command("wait; dd if=/dev/vda count=1 iflag=direct | grep -q data")
+
         guest.prepare_destination("host1")
         guest.start_memory_copy(should_pause_before_switchover=False)
-        known_bug = expect_known_bug("paused_guest_has_started_rings")
+        known_bug = expect_known_bug("paused_guest_has_started_rings", check_limit=check_source)
         with known_bug if should_kill_holder else nullcontext():
             try:
                 guest.finish_memory_copy("completed")
@@ -312,11 +318,13 @@ def test_guest_without_the_reconnect_option_survives_a_host_restart(
     monitor_path = tmp_path_factory.mktemp("m") / "qmp"
     guest = MonitoredGuest(arguments, monitor_path, is_incoming=False)
     with guest:
+        guest.run_command("echo kept | dd of=/dev/vda conv=sync oflag=direct")
         kill_host(cluster, guest, should_kill_holder)
         cluster.start_node("host0")
         if should_kill_holder:
             wait_until(lambda: "has not returned" in str(cluster.run_json("status")), "a warning")
-        known_bug = expect_known_bug("hot_plugged_disk_never_reconnects")
+        known_bug = expect_known_bug("hot_plugged_disk_never_reconnects",
+                                     check_limit=lambda: verify_bytes(volume.nbd_uri, b"kept"))
         with known_bug if should_kill_holder else nullcontext():
             assert not is_disconnected(guest)
         guest.run_command("echo data | dd of=/dev/vda conv=sync oflag=direct")
@@ -332,6 +340,7 @@ def test_guest_survives_a_host_that_ends_during_the_negotiation(
     monitor_path = tmp_path_factory.mktemp("m") / "qmp"
     guest = MonitoredGuest(volume.qemu_vhost_user_arguments, monitor_path, is_incoming=False)
     with guest:
+        guest.run_command("echo kept | dd of=/dev/vda conv=sync oflag=direct")
         kill_host(cluster, guest, should_kill_holder)
         os.unlink(socket_path)
         # This listener replaces a host that is killed before its first reply.
@@ -341,7 +350,8 @@ def test_guest_survives_a_host_that_ends_during_the_negotiation(
         cluster.start_node("host0")
         guest.execute_qmp("stop")
 
-        known_bug = expect_known_bug("qemu_crashes_after_failed_negotiation")
+        known_bug = expect_known_bug("qemu_crashes_after_failed_negotiation",
+                                     check_limit=lambda: verify_bytes(volume.nbd_uri, b"kept"))
         with known_bug if should_kill_holder else nullcontext():
             guest.execute_qmp("cont")
         guest.run_command("echo data | dd of=/dev/vda conv=sync oflag=direct")

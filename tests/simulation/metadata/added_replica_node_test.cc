@@ -251,6 +251,10 @@ TEST_F(AddedReplicaNodeTest, NodeRemovedWithAcceptedLossConfirmsNothingOnARolled
   try_creation("second");
   expect_at_most("confirming_history_count", static_cast<double>(confirmed_names.size()), 1,
                  ExpectedFailure{.regression_limit = 2});
+  // The rollback is detected once a node of the first history returns.
+  start_nodes(NodeType::kStorage);
+  simulator.run_for(5s);
+  EXPECT_TRUE(simulator.run_until_ready(cluster.get_status())->is_restore_needed());
 }
 
 TEST_F(AddedReplicaNodeTest, LostNodeNeedsAcceptedMetadataLoss) {
