@@ -24,7 +24,9 @@ namespace {
 constexpr std::size_t kMaxMarkerCount = 256;
 
 struct CombinedExport final : Export {
-  bool has_connections() const override { return nbd->has_connections(); }
+  bool has_connections() const override {
+    return nbd->has_connections() || vhost_user->has_connections();
+  }
   bool has_dependent_guest() const override { return vhost_user->has_dependent_guest(); }
   std::string describe_guest_problem() const override {
     return vhost_user->describe_guest_problem();

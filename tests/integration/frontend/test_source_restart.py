@@ -192,6 +192,24 @@ def test_abort_does_not_take_the_volume_from_the_only_guest(guest: MigratingGues
     guest.run_migrate_command("--abort")
 
 
+def test_abort_returns_the_volume_to_a_guest_that_has_yet_to_reconnect(
+    guest: MigratingGuest
+) -> None:
+    guest.start_memory_copy(should_pause_before_switchover=False)
+    switch_over(guest)
+    guest.run_migrate_command("--commit")
+    cluster = guest.volume.cluster
+    os.kill(guest.source.get_pid(), signal.SIGSTOP)
+    try:
+        kill_host_and_holder(cluster, "host0")
+        cluster.start_node("host0")
+        guest.run_migrate_command("--abort")
+    finally:
+        os.kill(guest.source.get_pid(), signal.SIGCONT)
+
+    assert get_phase(guest) == "aborted"
+
+
 def test_abort_does_not_take_the_volume_from_the_only_guest_of_a_crashed_host(
     guest: MigratingGuest
 ) -> None:

@@ -43,6 +43,10 @@ class Server final : public Export {
     }
     return problem;
   }
+  // The frontend of an earlier process counts until it reconnects or exits.
+  bool has_connections() const override {
+    return !shared_.has_ended && shared_.arbiter.has_absent_owner();
+  }
   // A disconnected QEMU leaves its requests in the rings.
   bool has_dependent_guest() const override { return connection_count_ > 0; }
   void notify_end() override {
