@@ -170,6 +170,33 @@ TEST_F(RepeatedGuestWriteTest, DoesNotUndoALaterWriteThatIsRepeatedFirst) {
   EXPECT_EQ(read_blocks(), "NR");
 }
 
+// Both writes have taken effect when the host ends, and the first one's ring is enabled first.
+TEST_F(RepeatedGuestWriteTest, DoesNotTemporarilyUndoALaterWriteThatIsRepeatedLast) {
+  server.volume.set_stalled(true);
+  submit_two_blocks();
+  client.get_memory()[kTwoPages.size_bytes] = std::byte{'N'};
+  submit_request(0, VIRTIO_BLK_T_OUT, 0, {{.size_bytes = kBlockSize, .offset = 2 * kBlockSize}},
+                 /*queue_index=*/1);
+  server.run_iterations();
+  server.restart_server();
+  server.volume.set_stalled(false);
+  ASSERT_EQ(read_blocks(), "NR");
+
+  ASSERT_TRUE(client.connect_to_server(server.get_socket_path()).is_ok());
+  ASSERT_TRUE(client.start_device(/*should_enable=*/false).is_ok());
+  int wrong_block_count = 0;
+  for (const std::uint32_t queue_index : {0U, 1U}) {
+    send_command(MessageType::kSetRingEnable, encode_payload(RingState{queue_index, 1}));
+    server.run_iterations();
+    const std::string blocks = read_blocks();
+    wrong_block_count += (blocks[0] != 'N' ? 1 : 0) + (blocks[1] != 'R' ? 1 : 0);
+  }
+  ASSERT_EQ(collect_completions(1, 0), Heads{0});
+  ASSERT_EQ(collect_completions(1, 1), Heads{0});
+  EXPECT_EQ(read_blocks(), "NR");
+  expect_at_most("wrong_block_count", wrong_block_count, 0, ExpectedFailure{.regression_limit = 1});
+}
+
 // Both writes have taken effect when the host ends, and the overwrite is not repeated.
 TEST_F(RepeatedGuestWriteTest, DoesNotUndoAnOverwriteThatPrecededTheCrash) {
   server.volume.set_stalled(true);

@@ -3,6 +3,7 @@
 import hashlib
 import os
 import signal
+import time
 from pathlib import Path
 
 import pytest
@@ -19,6 +20,12 @@ def remove_export_label(cluster: LocalCluster) -> None:
     [path] = (cluster.directory / "host0").rglob("*.frontend")
     text = path.read_text()
     path.write_text(text[:text.index("export ")])
+
+
+def write_unlabeled_frontend_record(socket_path: Path) -> None:
+    """Names this process as the running guest of `socket_path`, as release 4020294 does."""
+    start_ticks = Path("/proc/self/stat").read_text().rpartition(")")[2].split()[19]
+    Path(f"{socket_path}.frontend").write_text(f"{os.getpid()} {start_ticks} 1 1 {MIB} 0\n")
 
 
 @pytest.mark.parametrize(
@@ -59,7 +66,6 @@ def test_ended_export_of_an_earlier_release_returns_under_a_hashed_name(
     cluster: LocalCluster
 ) -> None:
     """This process stands for the guest, whose requests fail once its socket is there again."""
-    start_ticks = Path("/proc/self/stat").read_text().rpartition(")")[2].split()[19]
     volume = cluster.create_volume(MIB).attach("host0")
     plain_path = Path(volume.get_report()["vhost_user_socket"])
     name_hash = hashlib.sha256(plain_path.stem.replace(".", "/").encode()).hexdigest()[:24]
@@ -67,11 +73,32 @@ def test_ended_export_of_an_earlier_release_returns_under_a_hashed_name(
     volume.detach()
     cluster.kill_nodes(["host0"])
     for path in (plain_path, hashed_path):
-        Path(f"{path}.frontend").write_text(f"{os.getpid()} {start_ticks} 1 1 {MIB} 0\n")
+        write_unlabeled_frontend_record(path)
     cluster.start_node("host0")
     wait_until(plain_path.exists, "host0 listens for the guest of the ended export")
     with expect_known_bug("guest_of_an_ended_export_with_a_hashed_name_waits"):
         wait_until(hashed_path.exists, "host0 listens on the hashed path", 1)
+
+
+@pytest.mark.parametrize("is_volume_id_known", [False, True])
+def test_guest_of_another_cluster_in_the_socket_directory_is_not_failed(
+    cluster: LocalCluster, is_volume_id_known: bool
+) -> None:
+    volume = cluster.create_volume(MIB).attach("host0")
+    own_path = Path(volume.get_report()["vhost_user_socket"])
+    instance = own_path.stem.rpartition(".")[2]
+    if not is_volume_id_known:
+        instance = f"ffff-{instance.partition('-')[2]}"
+    foreign_path = own_path.with_stem(f"foreign.{instance}")
+    volume.detach()
+    cluster.kill_nodes(["host0"])
+    for path in (own_path, foreign_path):
+        write_unlabeled_frontend_record(path)
+    cluster.start_node("host0")
+    wait_until(own_path.exists, "host0 listens for the guest of its own ended export")
+    # The host queries both exports at the same time, once a second.
+    time.sleep(1.5)
+    assert not foreign_path.exists()
 
 
 def test_paused_guest_sees_growth_after_two_migrations(

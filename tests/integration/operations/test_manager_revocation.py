@@ -4,6 +4,7 @@ import json
 import shutil
 import socket
 import ssl
+import time
 import tomllib
 from functools import partial
 
@@ -108,15 +109,18 @@ def test_manager_that_missed_its_revocation_leaves_status_and_restore_to_another
     cluster.kill_nodes(["manager0"])
     revoke_node(cluster, "manager0")
     wait_until(lambda: not is_accepted_by_etcd(cluster, "manager0", "client_address"), "refusal")
-    for name in ("host0", "storage0"):
-        wait_until(partial(has_stored_revocation, cluster, name, "manager0/"), "it is stored")
     with NodeProcesses(cluster) as processes:
         processes.start_node("manager0")
         wait_until(lambda: is_first_manager_listening(cluster), "it listens")
-        status = json.loads(cluster.run("status", "--json", expected_exit_code=None).stdout)
-        assert status["health"] == "degraded"
-        assert "manager0" in [node["name"] for node in status["nodes"] if node["state"] == "down"]
+        deadline = time.monotonic() + 10
+        while time.monotonic() < deadline:
+            status = json.loads(cluster.run("status", "--json", expected_exit_code=None).stdout)
+            assert status["health"] == "degraded"
+            down_names = [node["name"] for node in status["nodes"] if node["state"] == "down"]
+            assert "manager0" in down_names
 
+        for name in ("host0", "storage0"):
+            wait_until(partial(has_stored_revocation, cluster, name, "manager0/"), "it is stored")
         cluster.kill_nodes(["etcd0"])
         cluster.erase_data_directory("etcd0")
         cluster.start_node("etcd0")

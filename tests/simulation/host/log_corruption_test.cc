@@ -183,6 +183,17 @@ class JointRollbackTest : public LogCorruptionTest {
     }
   }
 
+  // The owner cannot commit the root during `delay`, so only a high-water mark shows the rollback.
+  void roll_back_without_root_commit(Duration delay, bool should_restart_managers) {
+    start_and_overwrite_after_snapshots();
+    for (const SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
+      cluster->get_fabric().set_partitioned(owner->name, node->name, true);
+    }
+    simulator->run_for(delay);
+    roll_back_both_hosts(should_restart_managers);
+    cluster->get_fabric().heal_partitions();
+  }
+
   // The storage nodes stay paused.
   void restart_both_hosts_and_lose(SimulatedNode& lost_host) {
     set_storage_paused(true);
@@ -219,9 +230,12 @@ TEST_F(JointRollbackTest, NewerVersionOnBackendRefusesVolume) {
 
 TEST_F(JointRollbackTest, ReportedHighWaterMarkRefusesVolumeBeforeItIsStored) {
   options.manager_count = 1;
-  start_and_overwrite_after_snapshots();
-  simulator->run_for(1500ms);
-  roll_back_both_hosts(/*should_restart_managers=*/false);
+  roll_back_without_root_commit(1500ms, /*should_restart_managers=*/false);
+  EXPECT_EQ(get_read_error(0), ErrorCode::kRefused);
+}
+
+TEST_F(JointRollbackTest, StoredHighWaterMarkRefusesVolumeAfterARestartOfTheManagers) {
+  roll_back_without_root_commit(12s, /*should_restart_managers=*/true);
   EXPECT_EQ(get_read_error(0), ErrorCode::kRefused);
 }
 

@@ -47,13 +47,14 @@ TEST_P(StateDirectoryWarningTest, HostIsNamedUntilItsJournalIsWritten) {
   ASSERT_OK(run_operation(attach_volume(*mirror)));
   ASSERT_OK(run_operation(attach_volume(*owner)));
   simulator->run_for(30s);
+  const auto has_warning =
+      Contains(HasSubstr("host " + owner->name + " cannot write to its state_directory"));
+  EXPECT_THAT(run_operation(cluster->get_status())->warnings(), has_warning);
   const Duration start_time = simulator->get_elapsed_time();
   ASSERT_OK(write_block(*owner, 0, 1));
   EXPECT_LT(simulator->get_elapsed_time() - start_time, 100ms);
   // The write changes the metadata for the last time when its high-water mark is stored.
   simulator->run_for(100s);
-  const auto has_warning =
-      Contains(HasSubstr("host " + owner->name + " cannot write to its state_directory"));
   EXPECT_THAT(run_operation(cluster->get_status())->warnings(), has_warning);
   owner->journals[0] = contents;
   simulator->run_for(6s);

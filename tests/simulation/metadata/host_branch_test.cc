@@ -2,6 +2,7 @@
 
 #include "manager/store/records.h"
 #include "metadata/lease/lease_transitions.h"
+#include "metadata/replica/metadata_replica.h"
 #include "support/cluster/restore_fixture.h"
 
 namespace twinblk {
@@ -62,8 +63,24 @@ class HostBranchRestoreTest : public RestoreTest {
     ASSERT_OK(get_status(restore_backup()));
   }
 
+  bool has_journaled_update(const std::string& host, std::uint64_t paid_iops) {
+    for (std::string_view contents : cluster.get_node(host).journals) {
+      for (proto::JournalUpdate update; take_file_frame(contents, update).is_ok();) {
+        for (const proto::MetadataEntry& entry : update.recent_entries()) {
+          proto::VolumeRecord record;
+          if (record.ParseFromString(entry.value()) &&
+              entry.key() == make_volume_key(record.id()) && record.paid_iops() == paid_iops) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
   bool is_update_undone(int later_revision_count, int restart_count = 1) {
     roll_back_after([this] { update_without_replicas(0, 1234); }, restart_count);
+    EXPECT_TRUE(has_journaled_update("host0", 1234)) << "no branch conflicts with paid_iops=4321";
     EXPECT_TRUE(change_paid_iops(0, 4321).is_ok());
     add_revisions(later_revision_count);
     simulator.run_for(2s);  // The replica nodes fetch them.

@@ -71,8 +71,10 @@ TEST(WriteWeightTest, SpareCapacityFollowsWeights) {
 }
 
 TEST(WriteWeightTest, SpareCapacityFollowsWeightsWithABudgetOfThreeSeconds) {
-  expect_at_least("worst_share", measure_worst_share(kLargeCacheBytes / 8), 0.9,
-                  ExpectedFailure{.regression_limit = 0.5, .is_deterministic = false});
+  const std::array shares{measure_worst_share(kLargeCacheBytes / 8, 0),
+                          measure_worst_share(kLargeCacheBytes / 8, 1)};
+  expect_at_least("worst_share", std::ranges::min(shares), 0.9,
+                  ExpectedFailure{.regression_limit = 0.5});
 }
 
 TEST(WriteWeightTest, BudgetOfThreeSecondsSaturatesTheDrivesWithOtherSeed) {
