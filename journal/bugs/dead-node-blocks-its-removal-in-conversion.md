@@ -11,3 +11,4 @@
 **Test.** `test_removal_of_a_lost_node_names_the_option_that_ends_its_wait`.
 
 **Not changed.** If the removed machine sends no TCP reset, such a read takes 1 to 2 s until its block is converted. That call also reaches a removed node that still runs, whose copy can show a stale block.
+`RemovedSourceTest.ReadsDoNotWaitForANodeThatSendsNoTcpReset` is its expected failure: 2.0 s, against 0.25 s if the node refuses connections. No fix was coded.

@@ -30,6 +30,8 @@ A wrong guess would fail a live guest's requests, so the read is linearizable, a
 The cases `restart` and `deletion_and_planned_restart` of that test cover it; the first was an expected failure. A record of an earlier release names neither export nor host, so the host takes the export from the socket's name,
 and requires that no host has it (the case `upgrade`, which failed before). Its guest still waits if that name is a hash, which a path above 107 bytes needs,
 or if the volume was deleted or renamed: it could then be of another cluster with the same directory.
+`test_guest_of_another_cluster_in_the_socket_directory_is_not_failed` fails without that rule, for a renamed and for a deleted volume. It matters only for clusters with the same
+volume ids: each cluster draws a random prefix, and an id that it never allocated decided nothing before either.
 
 That test timed out in 2 of 114 runs. The guest's kernel reported the failed read inside the line with a command's exit code, so the harness never saw that line.
 The test now silences the console, and the harness accepts a message before the line's end.

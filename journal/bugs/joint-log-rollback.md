@@ -162,6 +162,8 @@ Its successor `WriteThatOnlyTheWitnessSawIsNotServedStale` cuts it 1 ms later.
 Two weak witnesses are not used. A batch records the sequence at its start, although a streaming writer adds
 parts to it later. A manager does not know the unstored marks of the others.
 
+The root's commit would hide the absence of the high-water marks, so `JointRollbackTest.*HighWaterMark*` cut the owner off from the storage nodes. Both fail if the manager ignores the marks.
+
 ## Costs
 
 One etcd commit for each `volume destage`, and one query of each storage shard with a dirty chunk after both hosts have crashed.

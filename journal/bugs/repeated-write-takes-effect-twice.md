@@ -18,7 +18,9 @@ its frontend enables one ring before it starts the next.
 | Other clients wait for the frontend | A paused QEMU does not reconnect |
 
 **An overwrite that is itself repeated**, from another queue, could be undone for good. The fetch counter now orders all queues of a device, and a repeated write omits the blocks that one with a higher
-counter has written (`DoesNotUndoALaterWriteThatIsRepeatedFirst`). If they are repeated in their original order, the first write's data is still visible until the second.
+counter has written (`DoesNotUndoALaterWriteThatIsRepeatedFirst`). An earlier release's counter orders only its own queue, so it counts as zero
+(`CounterOfAnEarlierReleaseDoesNotOrderTheRings`, which fails without that rule). If the writes are repeated in their original order, the first one's data is still visible until the second
+(the expected failure `DoesNotTemporarilyUndoALaterWriteThatIsRepeatedLast`). No fix was coded for that.
 
 **Two attempts that failed.** Both are in commit 07eba45d and passed their tests. An independent tester (a model) then made each drop a write, which is worse than repeating it, so they were reverted.
 

@@ -16,4 +16,4 @@ The read now stays in the queue, and sends its remainder at once when it is admi
 
 **Cost.** Up to 2 MiB more for each connection, and 32 MiB for a volume. A connection reads no request until such a reply is sent or admitted, and is closed if a later part fails, because the reply's header has reported success.
 
-**Tests.** `StoppedClientsTest`. `LargeRequestsDoNotWait` was an expected failure.
+**Tests.** `StoppedClientsTest`. `LargeRequestsDoNotWait` was an expected failure, and `ClientThatReadsOnlyAfterItsNextRequestIsServed` fails with the first version.

@@ -10,4 +10,4 @@
 the blocks in each clone, flatten the clones and delete the image.
 
 **Test.** `ConversionTest.UnreadableBlockThatIsNotConvertedIsReported` checks both names, and that the advice ends the problem. It fails with the fix reverted.
-A flattening waits until the overwrite is destaged. There is no cost.
+`VolumeHealthTest` checks the advice for an ordinary volume. A flattening waits until the overwrite is destaged. There is no cost.

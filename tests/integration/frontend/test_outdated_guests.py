@@ -80,25 +80,24 @@ def test_ended_export_of_an_earlier_release_returns_under_a_hashed_name(
         wait_until(hashed_path.exists, "host0 listens on the hashed path", 1)
 
 
-@pytest.mark.parametrize("is_volume_id_known", [False, True])
 def test_guest_of_another_cluster_in_the_socket_directory_is_not_failed(
-    cluster: LocalCluster, is_volume_id_known: bool
+    cluster: LocalCluster
 ) -> None:
-    volume = cluster.create_volume(MIB).attach("host0")
-    own_path = Path(volume.get_report()["vhost_user_socket"])
-    instance = own_path.stem.rpartition(".")[2]
-    if not is_volume_id_known:
-        instance = f"ffff-{instance.partition('-')[2]}"
-    foreign_path = own_path.with_stem(f"foreign.{instance}")
-    volume.detach()
+    """The other cluster's volumes have the ids of a detached and a deleted volume of this one."""
+    volumes = [cluster.create_volume(MIB).attach("host0") for _ in range(2)]
+    own_paths = [Path(volume.get_report()["vhost_user_socket"]) for volume in volumes]
+    foreign_paths = [path.with_stem(f"foreign{Path(path.stem).suffix}") for path in own_paths]
+    for volume in volumes:
+        volume.detach()
+    volumes[1].delete()
     cluster.kill_nodes(["host0"])
-    for path in (own_path, foreign_path):
+    for path in (own_paths[0], *foreign_paths):
         write_unlabeled_frontend_record(path)
     cluster.start_node("host0")
-    wait_until(own_path.exists, "host0 listens for the guest of its own ended export")
-    # The host queries both exports at the same time, once a second.
+    wait_until(own_paths[0].exists, "host0 listens for the guest of its own ended export")
+    # The host queries all exports at the same time, once a second.
     time.sleep(1.5)
-    assert not foreign_path.exists()
+    assert [path.exists() for path in foreign_paths] == [False, False]
 
 
 def test_paused_guest_sees_growth_after_two_migrations(
