@@ -10,4 +10,7 @@
 
 **Test.** `test_removal_of_a_lost_node_names_the_option_that_ends_its_wait`.
 
+**The script passes only because the error names the option.** Its plain `node remove` still times out after 75 s, and a read still waits at its end. It does not run the removal with the option.
+`status` also still advises `drive remove` for that node's drives, which is refused during the conversion.
+
 **Not changed.** If the removed machine sends no TCP reset, such a read takes 1 to 2 s until its block is converted. That call also reaches a removed node that still runs, whose copy can show a stale block.

@@ -52,9 +52,10 @@ manager's watch, so a stalled watch delayed a detachment. Such a command now rep
 ## What remains
 
 A command during which every drive of the replica nodes has failed or lacks space reaches no device. It cannot wait, since it may be the deletion that frees the space, or the removal of
-those drives. A repeated `node undrain` that only its own node has stored reaches the drives later.
+those drives. A `node undrain`, first or repeated, that only its own node has stored reaches the drives only once a write quorum is back. It cannot wait either, since
+[a recovery needs it without that quorum](returning-keepers-hide-added-ones.md). No fix was coded: a position on that node's drives is the rejected single round above.
 
 ## Tests
 
-`JointMetadataRollbackTest`. `CommandsDuringAnOutageOfTheStorageNodesAreNotConfirmed` shows the third fix, and `CommandWhileNoDriveIsWritableIsKept` is the expected failure. Tests of the merge that roll the replicas back on
+`JointMetadataRollbackTest`. `CommandsDuringAnOutageOfTheStorageNodesAreNotConfirmed` shows the third fix, and `CommandWhileNoDriveIsWritableIsKept` and `UndrainThatOnlyItsNodeConfirmedIsKept` are the expected failures. Tests of the merge that roll the replicas back on
 purpose now erase the drives' positions too, as on the drives of an earlier release.

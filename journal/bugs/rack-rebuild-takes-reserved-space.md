@@ -16,4 +16,5 @@ but that also decides whether discards may write partial blocks, so I left it.
 
 **Cost.** While a host cannot destage more than about 2% of the cluster's capacity, the other volumes' writes wait from about 60% full.
 
-**Test.** `SpaceTrackerTest.SharesLeaveSpaceForWaitingDataAfterARebuild` failed without the fix.
+**Test.** `SpaceTrackerTest.SharesLeaveSpaceForWaitingDataAfterARebuild` failed without the fix. `WaitingDataRebuildTest` remains an expected failure with it: 2.25 MiB stay undestaged.
+[Other cases](reserved-space-misses-dirty-data.md) lost the reserve too.

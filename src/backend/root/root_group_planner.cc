@@ -155,6 +155,8 @@ void add_replacement(Members& members, const RootGroupEnvironment& environment) 
     return;
   }
   if (const std::optional<DriveId> drive_id = environment.choose_drive(kept_drive_ids)) {
+    // An outgoing member keeps its roots, and the others merge them as after an eviction.
+    std::erase_if(members, [&](const Member& member) { return member.drive_id == *drive_id; });
     members.push_back(
         {*drive_id, proto::GroupMember::JOINING, environment.observe_drive(*drive_id).session_id});
   }

@@ -37,8 +37,8 @@ struct RootMemberObservation {
 
 struct RootGroupEnvironment {
   absl::FunctionRef<RootMemberObservation(DriveId)> observe_drive;
-  // Returns a working drive that is no member of the group, in another rack than each of
-  // `kept_drive_ids`, or nothing.
+  // Returns a working drive that is no member of the group or an outgoing one, in another rack than
+  // each of `kept_drive_ids`, or nothing.
   absl::FunctionRef<std::optional<DriveId>(const std::vector<DriveId>& kept_drive_ids)>
       choose_drive;
   // The drives that store roots of the group and are no members of it. choose_drive omits them.

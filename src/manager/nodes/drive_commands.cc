@@ -50,7 +50,7 @@ api::Drive describe_drive(const stripe::DriveDescription& description) {
 
 // The controller deletes the entry of a missing drive once no group lists it.
 Future<Result<api::Drive>> query_drive(stripe::GroupController& controller, std::string node_name,
-                                       std::uint64_t drive_id) {
+                                       std::uint64_t drive_id, bool is_undrained) {
   const Result<Descriptions> drives = co_await controller.describe_drives();
   CO_RETURN_IF_ERROR(drives);
   for (const stripe::DriveDescription& description : *drives) {
@@ -58,7 +58,8 @@ Future<Result<api::Drive>> query_drive(stripe::GroupController& controller, std:
       co_return describe_drive(description);
     }
   }
-  stripe::DriveDescription deleted{.state = "removed", .error = "is not listed"};
+  stripe::DriveDescription deleted{.state = is_undrained ? "missing" : "removed",
+                                   .error = "is not listed"};
   deleted.drive.set_id(drive_id);
   deleted.drive.set_node_name(std::move(node_name));
   co_return describe_drive(deleted);
@@ -146,7 +147,8 @@ Future<Result<api::Drive>> try_update_drive(Operation& operation,
           : start_drain(operation, controller, node_name, drive_id);
   Status status = co_await change;
   CO_RETURN_IF_ERROR(status);
-  Result<api::Drive> drive = co_await query_drive(controller, node_name, id);
+  Result<api::Drive> drive =
+      co_await query_drive(controller, node_name, id, request.action() == Request::UNDRAIN);
   if (!drive.is_ok() || request.action() == Request::UNDRAIN) {
     co_return drive;
   }
@@ -157,7 +159,8 @@ Future<Result<api::Drive>> try_update_drive(Operation& operation,
         "in a node and rack that its code allows. `twinblk drive undrain` ends the drain",
         id, drive->group_count());
   }
-  if (request.action() == Request::REMOVE && drive->state() != "removed") {
+  if (request.action() == Request::REMOVE &&
+      (drive->state() != "removed" || controller.get_table().find_drive(drive_id) == nullptr)) {
     status = co_await store_drive_flags(operation, controller, node_name, drive_id, true,
                                         /*is_removed=*/true);
     CO_RETURN_IF_ERROR(status);

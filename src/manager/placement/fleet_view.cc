@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "manager/placement/deleted_drives.h"
 
 namespace twinblk::stripe {
 namespace {
@@ -82,6 +83,13 @@ FleetView::FleetView(const GroupTable& table, const std::vector<ServerPoll>& ser
           add_report(server, report, includes_new_drives);
         }
       }
+    }
+  }
+  for (DriveView& drive : drives_) {
+    if (const auto deleted = drive.is_new
+                                 ? find_deleted_drive(table.get_header(), drive.record.id())
+                                 : std::nullopt) {
+      drive.record.MergeFrom(*deleted);
     }
   }
   explain_missing_reports(servers);

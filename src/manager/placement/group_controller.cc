@@ -9,6 +9,7 @@
 #include "base/probe.h"
 #include "manager/placement/comparison_tracker.h"
 #include "manager/placement/control_loop.h"
+#include "manager/placement/deleted_drives.h"
 #include "manager/placement/group_health.h"
 #include "proto/control.pb.h"
 #include "rpc/rpc_server.h"
@@ -216,11 +217,20 @@ class ActiveController final : public GroupController {
     const Status status = co_await store_.read_current_table();
     CO_RETURN_IF_ERROR(status);
     const proto::Drive* stored = get_table().find_drive(drive_id);
-    // A lost drive's entry is deleted once it is rebuilt, so nothing is left to drain or remove.
-    if (stored == nullptr && is_draining &&
-        std::ranges::count(get_table().get_header().deleted_drive_ids(), to_integer(drive_id)) >
-            0) {
-      co_return Status();
+    // A lost drive's entry is deleted once it is rebuilt, so only the header can keep its flags.
+    std::optional<proto::Drive> deleted =
+        find_deleted_drive(get_table().get_header(), to_integer(drive_id));
+    if (stored == nullptr && deleted && (is_draining || deleted->is_draining())) {
+      // A drain does not end a removal.
+      is_removed = is_removed || (is_draining && deleted->is_removed());
+      if (deleted->is_draining() == is_draining && deleted->is_removed() == is_removed) {
+        co_return Status();
+      }
+      deleted->set_is_draining(is_draining);
+      deleted->set_is_removed(is_removed);
+      TableChanges changes = make_changes();
+      changes.deleted_drive_flags = std::move(deleted);
+      co_return co_await store_.commit_changes(std::move(changes), store_.get_revision());
     }
     if (stored == nullptr || stored->node_name() != node_name) {
       co_return make_error(ErrorCode::kNotFound,

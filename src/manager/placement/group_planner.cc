@@ -7,6 +7,7 @@
 
 #include "backend/node/store/space_policy.h"
 #include "base/probe.h"
+#include "manager/placement/group_health.h"
 #include "manager/placement/unit_group_planner.h"
 
 namespace twinblk::stripe {
@@ -217,6 +218,14 @@ class GroupPlanner {
         return spread.can_add_drive(drive) && find_member(group, drive.get_id()) == nullptr &&
                drive.get_group_status(group).stored_bytes() == 0;
       });
+      // The handover of an outgoing member cannot end while the group cannot commit.
+      if (chosen == nullptr && depends_on_unreachable_drives(group, view_)) {
+        chosen = roots.selector.find_drive([&](const DriveView& drive) {
+          const Member* member = find_member(group, drive.get_id());
+          return spread.can_add_drive(drive) && member != nullptr &&
+                 member->state() == Member::OUTGOING;
+        });
+      }
       if (chosen == nullptr) {
         return std::nullopt;
       }

@@ -7,6 +7,7 @@
 
 #include "backend/conversion/freeze_record.h"
 #include "base/probe.h"
+#include "manager/placement/deleted_drives.h"
 #include "metadata/generation.h"
 #include "metadata/record_keys.h"
 
@@ -16,8 +17,6 @@ namespace {
 // A Transaction has at most 100 mutations and comparisons, and a few of them are not for entries.
 constexpr std::size_t kMaxTransactionEntryCount = 90;
 constexpr int kMaxWatchCount = 64;
-
-constexpr int kMaxDeletedDriveCount = 64;
 
 std::string make_entry_key(std::string_view prefix, std::uint64_t id) {
   return fmt::format("{}{:016x}", prefix, id);
@@ -44,6 +43,9 @@ class TransactionBuilder {
     header_.set_usual_parity_count(changes.usual_code.parity_count);
     if (changes.rebuild_version != 0) {
       header_.set_rebuild_version(header_.version());
+    }
+    if (changes.deleted_drive_flags) {
+      record_deleted_drive(header_, *changes.deleted_drive_flags);
     }
     transaction_.comparisons = changes.comparisons;
   }
@@ -73,11 +75,7 @@ class TransactionBuilder {
   void delete_drive(DriveId drive_id) {
     reserve_entry();
     header_.set_removal_version(header_.version());
-    auto& deleted_ids = *header_.mutable_deleted_drive_ids();
-    if (deleted_ids.size() >= kMaxDeletedDriveCount) {
-      deleted_ids.erase(deleted_ids.begin());
-    }
-    deleted_ids.Add(to_integer(drive_id));
+    record_deleted_drive(header_, *table_.find_drive(drive_id));
     header_.set_digest(header_.digest() - compute_entry_hash(*table_.find_drive(drive_id)));
     transaction_.mutations.push_back(
         {make_entry_key(kDriveKeyPrefix, to_integer(drive_id)), std::nullopt});

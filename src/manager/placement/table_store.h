@@ -32,6 +32,7 @@ struct TableChanges {
   std::vector<proto::StripeGroup> recovered_groups;
   std::vector<proto::StripeGroup> groups;
   std::vector<DriveId> deleted_drive_ids;
+  std::optional<proto::Drive> deleted_drive_flags;  // New flags of a drive that has no entry.
   ErasureCode usual_code = kReplicatedCode;
   // If it is not zero, the table's version jumps to it, and every copy reads the whole table.
   std::uint64_t rebuild_version = 0;

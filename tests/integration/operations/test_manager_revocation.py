@@ -7,6 +7,7 @@ import ssl
 import tomllib
 from functools import partial
 
+from known_bugs import expect_known_bug
 from local_cluster import MIB, LocalCluster, wait_until
 from nbd_client import connect_nbd
 from test_access_control import connect_as, is_closed_within
@@ -140,6 +141,20 @@ def test_certificate_of_an_etcd_member_can_be_revoked(unstarted_cluster: LocalCl
     cluster.erase_data_directory("etcd2")
     cluster.start_node("etcd2")
     cluster.wait_until_healthy()
+
+
+def test_revocation_of_a_majority_of_etcd_members_is_refused(
+    unstarted_cluster: LocalCluster
+) -> None:
+    cluster = unstarted_cluster
+    cluster.start("--etcd-members", 3)
+    revoke_node(cluster, "etcd2")
+    wait_until(lambda: not is_accepted_by_etcd(cluster, "etcd2", "peer_address"), "it is refused")
+    result = cluster.run("certificate", "revoke", "etcd1", "--certificate",
+                         cluster.directory / "etcd1/node.crt", "--timeout", "10s",
+                         expected_exit_code=None)
+    with expect_known_bug("majority_of_etcd_members_is_revoked"):
+        assert result.returncode != 0 and "majority" in result.stderr
 
 
 def test_revocation_checks_the_name_of_the_certificate(shared_cluster: LocalCluster) -> None:

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "journal_loss_fixture.h"
+#include "manager/store/records.h"
 #include "support/checkers/targets/target_check.h"
 
 namespace twinblk {
@@ -260,6 +261,25 @@ TEST_F(JointMetadataRollbackTest, CommandWhileNoDriveIsWritableIsKept) {
       is_restore_needed() ? 2000 : apply_command(&Manager::show_volume, "source").paid_iops();
   expect_at_least("paid_iops", static_cast<double>(paid_iops), 2000,
                   ExpectedFailure{.regression_limit = 1000});
+}
+
+TEST_F(JointMetadataRollbackTest, UndrainThatOnlyItsNodeConfirmedIsKept) {
+  start_cluster();
+  cluster->add_node(NodeType::kStorage, "rack0");
+  simulator.run_for(3s);
+  apply_command(&Manager::drain_node, "storage4");
+  copy_metadata();
+  for (const char* name : {"storage1", "storage2"}) {
+    cluster->crash_node(cluster->get_node(name), CrashMode::kProcessKill);
+  }
+  apply_command(&Manager::undrain_node, "storage4");
+  roll_back_metadata();
+  const KeyValue entry = cluster->get_metadata_server().read_key(make_node_key("storage4"));
+  const bool is_undone =
+      !is_restore_needed() && parse_record<proto::NodeRecord>(entry)->is_draining();
+  expect_at_most("undone_command_count", is_undone ? 1 : 0, 0,
+                 ExpectedFailure{.regression_limit = 1});
+  EXPECT_EQ(read_blocks("source", {0, 256}), 1);
 }
 
 TEST_F(JointMetadataRollbackTest, LogShowsItIfTheDrivesHaveNoPosition) {

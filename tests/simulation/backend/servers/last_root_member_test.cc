@@ -36,15 +36,9 @@ TEST_F(LastRootMemberTest, ReturnedDiskRejoinsWhileAnotherNodeIsDown) {
   get_simulator().run_for(3s);
   exchange_drives(original_drives);
 
-  const Stamps stamps = read_on_new_host({0, 1});
-  EXPECT_THAT(stamps, ::testing::Each(7));
+  EXPECT_THAT(read_on_new_host({0, 1}), ElementsAre(7));
   cluster_->start_server(get_server(1));
-  const bool is_third_node_enough = wait_until_healthy();
-  expect_at_most("operator_step_count",
-                 !stamps.empty()        ? 0
-                 : is_third_node_enough ? 1
-                                        : 2,
-                 0, ExpectedFailure{.regression_limit = 1});
+  EXPECT_TRUE(wait_until_healthy());
   EXPECT_THAT(read_on_new_host({0, 1}), ElementsAre(7));
 }
 
