@@ -18,5 +18,5 @@ the size of its own log copy as dirty bytes. That was not coded, since the healt
 
 **Cost.** Above 60%, the shares also leave out most dirty data that is being destaged. A refused volume keeps its last reserve until it is deleted.
 
-**Open.** The rebuild of a rack can still take a part of the reserve if the cluster fills within seconds (`RebuildOfARackLeavesSpace*`, an expected failure).
-[A partial fix](rack-rebuild-takes-reserved-space.md) subtracts the waiting data from the space that a rebuild leaves.
+**Open.** The rebuild of a rack can take the reserve, since repair leaves only 1/32 of each drive (`RebuildOfARackLeavesSpace*`, an expected failure). Subtracting the dirty data from that
+floor [was tried and reverted](rack-rebuild-takes-reserved-space.md): the shares became zero in a cluster that was not full.

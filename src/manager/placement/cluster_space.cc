@@ -24,13 +24,6 @@ constexpr double kMarginBytesPerVolume = 2 * kMiB;
 constexpr double kMaxVolumeMarginFraction = 0.25;
 // A host may destage its share and admit as much again before the next report.
 constexpr double kShareFraction = 0.5;
-// A lost rack takes up to a third of the drives' destage margins with it.
-constexpr double kWaitingDataFactor = 1.5;
-
-// With three racks a rebuild stays in its rack, and admitted stripes can skip one full rack.
-bool can_rebuild_rack(const FleetView& view) {
-  return view.get_rack_count() > kReplicatedCode.get_unit_count();
-}
 
 // The raw bytes that fit into the domains, if each takes at most `max_fraction` of every stripe.
 double compute_usable_bytes(std::vector<double> domain_bytes, double max_fraction) {
@@ -141,10 +134,8 @@ void SpaceTracker::update_space(const GroupTable& table, const FleetView& view,
   space.set_host_fraction(kShareFraction /
                           static_cast<double>(std::max<std::size_t>(host_count, 1)));
   assign_host_share(space, replicated.available_bytes);
-  const double safe_bytes = std::max(
-      0.0,
-      static_cast<double>(compute_bytes_after_rebuild(table, view, replicated.available_bytes)) -
-          (can_rebuild_rack(view) ? kWaitingDataFactor * static_cast<double>(waiting_bytes) : 0));
+  const auto safe_bytes =
+      static_cast<double>(compute_bytes_after_rebuild(table, view, replicated.available_bytes));
   space.set_host_share_bytes(std::min(
       space.host_share_bytes(), static_cast<std::uint64_t>(space.host_fraction() * safe_bytes)));
   space_ = std::move(space);
@@ -175,7 +166,8 @@ SpaceTracker::GuestSpace SpaceTracker::compute_guest_space(const GroupTable& tab
 std::uint64_t SpaceTracker::compute_bytes_after_rebuild(const GroupTable& table,
                                                         const FleetView& view,
                                                         std::uint64_t available_bytes) const {
-  if (!can_rebuild_rack(view)) {
+  // With three racks a rebuild stays in its rack, and admitted stripes can skip one full rack.
+  if (view.get_rack_count() <= kReplicatedCode.get_unit_count()) {
     return available_bytes;
   }
   // A lost server takes its free space with it, and its data moves to the others.

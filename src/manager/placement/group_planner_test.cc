@@ -251,25 +251,6 @@ TEST(SpaceTrackerTest, SharesFitIntoWhatTheRebuildOfARackAndAServerLeaves) {
   EXPECT_GT(tracker.get_space()->host_share_bytes(), TestFleet::kDriveSizeBytes / 20);
 }
 
-TEST(SpaceTrackerTest, SharesLeaveSpaceForWaitingDataAfterARebuild) {
-  TestFleet fleet(/*server_count=*/4, /*rack_count=*/4);
-  ASSERT_TRUE(fleet.commit_plans_until_settled());
-  for (ServerPoll& server : fleet.get_servers()) {
-    proto::DriveStatus& status = server.drives[0].status;
-    status.set_allocated_bytes(TestFleet::kDriveSizeBytes / 10 * 7);
-    status.set_available_bytes(TestFleet::kDriveSizeBytes - status.allocated_bytes());
-  }
-  SpaceTracker tracker;
-  const auto compute_share = [&](std::uint64_t waiting_bytes) {
-    tracker.update_space(fleet.get_table(), fleet.make_view(), /*host_count=*/1,
-                         /*volume_count=*/1, waiting_bytes);
-    return tracker.get_space()->host_share_bytes();
-  };
-  // After a rebuild, three drives have 1 - 0.7 * 4 / 3 of their space, which is a fifteenth.
-  EXPECT_GT(compute_share(TestFleet::kDriveSizeBytes / 30), 0U);
-  EXPECT_EQ(compute_share(TestFleet::kDriveSizeBytes / 10), 0U);
-}
-
 TEST(SpaceTrackerTest, UnusableSpaceOfALargeRackLimitsNoShare) {
   TestFleet fleet(/*server_count=*/4, /*rack_count=*/4);
   for (int count = 0; count < 9; ++count) {
