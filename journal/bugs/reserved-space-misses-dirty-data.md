@@ -19,4 +19,4 @@ the size of its own log copy as dirty bytes. That was not coded, since the healt
 **Cost.** Above 60%, the shares also leave out most dirty data that is being destaged. A refused volume keeps its last reserve until it is deleted.
 
 **Open.** The rebuild of a rack can take the reserve, since repair leaves only 1/32 of each drive (`RebuildOfARackLeavesSpace*`, an expected failure). Subtracting the dirty data from that
-floor was rejected on paper: the shares would become zero whenever a busy volume's admitted data exceeds it, in a cluster that is not full.
+floor [was tried and reverted](rack-rebuild-takes-reserved-space.md): the shares became zero in a cluster that was not full.
