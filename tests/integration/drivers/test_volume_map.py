@@ -189,9 +189,7 @@ def test_mapping_waits_while_a_manager_answers_from_an_emptied_etcd(
             time.sleep(2)
             has_failed = reader.poll() is not None
             os.kill(find_server_pid(mapping.directory), signal.SIGKILL)
-    with (expect_known_bug("read_only_mapping_trusts_an_emptied_etcd")
-          if role == "read-only" else nullcontext()):
-        assert not has_failed
+    assert not has_failed
 
 
 @pytest.mark.parametrize("host_outage", ["none", "after_the_end", "during_the_end"])

@@ -217,7 +217,8 @@ TEST_F(ConversionTest, UnreadableBlockThatIsNotConvertedIsReported) {
     return testing::Contains(
         testing::ContainsRegex("^" + subject + ": .*unconverted blocks.*flatten the clones"));
   };
-  EXPECT_THAT(get_cluster_status().problems(), has_problem("image base"));
+  EXPECT_THAT(simulator.run_until_ready(cluster->get_status())->problems(),
+              has_problem("image base"));
 
   attach_new_clone("clone", "base");
   apply_command(&Manager::delete_image, "base");
