@@ -23,13 +23,13 @@ An independent tester (a model) hit the startup window of a planned restart with
 Requiring `is_unused` from a running destination is untried: it would also refuse more of Cinder's deletions, as described below.
 
 **The refusal broke Cinder**, as an independent tester (a model) showed with `cinder_cannot_fence_idle_destination.py`: deleting the destination's attachment failed and fenced nothing.
-This is open (`test_destination_is_disconnected_although_a_manager_refuses_the_abort`, an expected failure). The failure is reported, and the volume keeps both exports.
+The driver now sets `AbortMigrationRequest.force`, which skips the check, since Nova's deletion is the decision to fence that host. Release 4020294 ignores the field, and has no check.
+`test_destination_is_disconnected_although_a_manager_refuses_the_abort` was an expected failure before.
 
 - Tried and reverted: the driver detached the volume after that refusal. That also ended the source's export. A source without a client can still have a running VM, which reconnects after
   its host's restart, or over NBD only at its next request. That VM lost its disk while Cinder answered 200, as an independent tester (a model) showed with
   `cinder_rollback_detaches_source_guest.py`. The same test now requires that the source keeps its export, which failed with the attempt.
 - Rejected: a forced attach to the source with `keep_migration_export`. A manager of an earlier release would give the source a new export, with the same effect on its VM.
-- Untried: a `force` field in `AbortMigrationRequest` that skips the check, which the driver always sets.
 
 **Test.** `test_abort_does_not_take_the_volume_from_the_only_guest`.
 

@@ -7,10 +7,8 @@
 **Fix.** The mapping's server reads the metadata's generation and revision at its start, and believes no end while they are lower.
 
 **Limit.** That needs a manager of this release at the start, and ends when the rolled-back etcd reaches that revision again.
-Only `BindCommand` reports the revision, so the check is off for a `read-only` certificate, as on a Kubernetes node; a tester (a model) showed that with `emptied_etcd_fails_csi_node_mapping.py`.
-That case of the test is an expected failure. A revision in a query's response would close it.
 
-**Cost.** One more call at a mapping's start, which takes 1 s if no manager answers, and which a manager denies to `read-only`. If the emptied etcd is kept as a new cluster, the requests wait until it has that revision or `volume serve-file` is killed.
+**Cost.** One more call at a mapping's start, which takes 1 s if no manager answers. If the emptied etcd is kept as a new cluster, the requests wait until it has that revision or `volume serve-file` is killed.
 
 **Test.** `test_mapping_waits_while_a_manager_answers_from_an_emptied_etcd`, which failed before.
 

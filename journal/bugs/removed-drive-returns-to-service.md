@@ -6,14 +6,14 @@
 
 **Cause.** The table deletes the entry of an absent drive without groups, with its flags, and then took the returning drive for a new one. A command for a deleted drive stored nothing.
 
-**Fix.** The header's list of deleted ids keeps both flags, and a returning drive gets them again. `drive drain`, `remove` and `undrain` update that list. A flag is one more value in the list,
-so earlier releases read the header unchanged.
+**Fix.** The header's list of deleted ids keeps both flags, and a returning drive gets them again. `drive drain`, `remove` and `undrain` update that list. The flags are two new lists, which earlier releases ignore.
+A first version stored them in the old list, as the id XOR a mask; that was no format to keep.
 
 **Rejected on paper:** keeping the entry. A removed entry ends the provisional state of its node's drives, so a permanent one would do that for every later exchange.
 
 **Cost.** The header grows by up to 1 KiB. A removed drive that returns needs `drive undrain` before it supplies lost units, like one that was removed while present.
 
-**What remains.** The flags are forgotten after 64 to 189 later deletions of drives, by a lift (which keeps the refusal's header), and if a manager of an earlier release deletes or registers the drive.
+**What remains.** The flags are forgotten after 64 later deletions of drives, by a lift (which keeps the refusal's header), and if a manager of an earlier release deletes or registers the drive.
 Earlier removals left no trace, so they cannot be repaired.
 
 **Test.** `RemovedDriveTest`. `DriveThatWasAbsentDuringItsRemovalStaysUnused` was the expected failure.

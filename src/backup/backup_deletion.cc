@@ -208,8 +208,8 @@ class Collector {
   std::set<BackupEntry> members_;
   std::set<BackupEntry> live_entries_;  // live_ids_ has their objects.
   std::set<std::string> live_ids_;
-  std::set<std::string>
-      deferred_ids_;  // Deleted backups' indexes that stay while an orphan exists.
+  // Deleted backups' indexes that stay while an orphan exists.
+  std::set<std::string> deferred_ids_;
 };
 
 // It does not rely on the stored copies of `own_markers`, which a concurrent collection may have

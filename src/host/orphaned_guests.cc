@@ -37,7 +37,7 @@ Future<bool> has_export_ended(ShardContext& context, const EarlierGuest& guest) 
     co_return guest.is_host_known&& view.get_status().get_code() == ErrorCode::kNotFound;
   }
   if (!guest.is_host_known) {
-    // Another cluster can share the directory, and has the same volume ids.
+    // Another cluster can share the directory, and may have the same volume ids.
     co_return guest.socket_path.ends_with(
         fmt::format("/{}.{}.vhu", view->volume().name(), instance)) &&
         !is_unverified(view->volume()) && !has_export_on_any_host(view->volume(), instance);

@@ -35,7 +35,7 @@ def disconnect_host(client: Client, name: str, host: str, unused_host: str | Non
     """
     def choose_command(volume: Message) -> Command | None:
         if volume.migration_phase in OPEN_PHASES and host == volume.migration_destination:
-            return "AbortMigration", {}
+            return "AbortMigration", {"force": True}
         if volume.migration_phase in OPEN_PHASES and host == volume.migration_source:
             if volume.migration_destination == unused_host:
                 return "DetachVolume", {}

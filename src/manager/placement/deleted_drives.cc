@@ -5,44 +5,36 @@
 namespace twinblk::stripe {
 namespace {
 
-// A flag is stored as the XOR of the random id and its mask. Earlier releases preserve that value
-// like the id of another drive.
-constexpr std::uint64_t kDrainingMask = 0x5555'5555'5555'5555;
-constexpr std::uint64_t kRemovedMask = 0xaaaa'aaaa'aaaa'aaaa;
-constexpr int kMaxValueCount = 3 * 64;  // 64 drives with both flags.
+constexpr int kMaxDriveCount = 64;
+
+// Removes `drive_id` from `ids`, and appends it if `is_listed`. A full list drops its oldest id.
+void update_list(google::protobuf::RepeatedField<std::uint64_t>& ids, std::uint64_t drive_id,
+                 bool is_listed) {
+  ids.erase(std::remove(ids.begin(), ids.end(), drive_id), ids.end());
+  if (is_listed) {
+    ids.Add(drive_id);
+  }
+  ids.erase(ids.begin(), ids.begin() + std::max(ids.size() - kMaxDriveCount, 0));
+}
 
 }  // namespace
 
 std::optional<proto::Drive> find_deleted_drive(const proto::GroupTableHeader& header,
                                                std::uint64_t drive_id) {
-  const auto has_value = [&header](std::uint64_t value) {
-    return std::ranges::count(header.deleted_drive_ids(), value) > 0;
-  };
-  if (!has_value(drive_id)) {
+  if (std::ranges::count(header.deleted_drive_ids(), drive_id) == 0) {
     return std::nullopt;
   }
   proto::Drive drive;
   drive.set_id(drive_id);
-  drive.set_is_draining(has_value(drive_id ^ kDrainingMask));
-  drive.set_is_removed(has_value(drive_id ^ kRemovedMask));
+  drive.set_is_draining(std::ranges::count(header.deleted_draining_drive_ids(), drive_id) > 0);
+  drive.set_is_removed(std::ranges::count(header.deleted_removed_drive_ids(), drive_id) > 0);
   return drive;
 }
 
 void record_deleted_drive(proto::GroupTableHeader& header, const proto::Drive& drive) {
-  auto& values = *header.mutable_deleted_drive_ids();
-  const auto is_of_drive = [&drive](std::uint64_t value) {
-    const std::uint64_t mask = value ^ drive.id();
-    return mask == 0 || mask == kDrainingMask || mask == kRemovedMask;
-  };
-  values.erase(std::remove_if(values.begin(), values.end(), is_of_drive), values.end());
-  values.Add(drive.id());
-  if (drive.is_draining()) {
-    values.Add(drive.id() ^ kDrainingMask);
-  }
-  if (drive.is_removed()) {
-    values.Add(drive.id() ^ kRemovedMask);
-  }
-  values.erase(values.begin(), values.begin() + std::max(values.size() - kMaxValueCount, 0));
+  update_list(*header.mutable_deleted_drive_ids(), drive.id(), /*is_listed=*/true);
+  update_list(*header.mutable_deleted_draining_drive_ids(), drive.id(), drive.is_draining());
+  update_list(*header.mutable_deleted_removed_drive_ids(), drive.id(), drive.is_removed());
 }
 
 }  // namespace twinblk::stripe

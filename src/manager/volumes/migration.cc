@@ -220,7 +220,7 @@ Future<Result<api::Volume>> try_abort_migration(Operation& operation,
                          record.name(), record.migration().source(),
                          record.migration().destination());
   }
-  if (record.migration().phase() == Migration::MOVED) {
+  if (record.migration().phase() == Migration::MOVED && !request.force()) {
     const Status status = co_await check_return_has_guest(operation.context, record);
     CO_RETURN_IF_ERROR(status);
   }

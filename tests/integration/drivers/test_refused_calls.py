@@ -54,7 +54,7 @@ def test_only_a_limited_number_of_calls_wait_for_a_host() -> None:
 
 def test_destination_is_disconnected_although_a_manager_refuses_the_abort() -> None:
     with install_drivers() as installation:
-        from twinblk.client import ApiError, Client
+        from twinblk.client import Client
         from twinblk.openstack.attachments import disconnect_host, has_export
 
         cluster = installation.cluster
@@ -67,13 +67,6 @@ def test_destination_is_disconnected_although_a_manager_refuses_the_abort() -> N
             assert guest.recv(20)
             cluster.run("volume", "migrate", volume.name, "--abort", expected_exit_code=1)
             client = Client(cluster.config)
-            error_message = ""
-            try:
-                disconnect_host(client, volume.name, "host1")
-            except ApiError as error:
-                error_message = str(error)
+            disconnect_host(client, volume.name, "host1")
             assert has_export(client, volume.name, "host0")
-            is_destination_connected = has_export(client, volume.name, "host1")
-        assert is_destination_connected == ("no guest is connected on host0" in error_message)
-    with expect_known_bug("cinder_cannot_fence_an_idle_destination"):
-        assert not is_destination_connected
+            assert not has_export(client, volume.name, "host1")
