@@ -390,3 +390,21 @@ A model that wrote none of these changes read them. It built and ran nothing. It
 | All others | As strict or stricter | |
 
 Of six arguments that no fix is possible, two hold: removed metadata replicas, and a stale block of 0.1.0 whose other replicas are destroyed. The others' files name the fix that is left to try.
+
+## Review of the changes after 19871c9e
+
+A model that wrote none of these changes read them, and the last commits before 19871c9e. It built and ran nothing. Its full tables are in `bugs/reproducers.tar.xz`, as `19871c9e/second_reader/REVIEW.md`.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `*WithABudgetOfThreeSeconds` | Weakened, repaired | A changed schedule let its seed reach the target, and it was made nondeterministic. It is deterministic again, with the minimum of two seeds |
+| `ReportedHighWaterMark*`, `RolledBackWitnessTest` | Weakened, repaired | The root's commit each second caused the refusal, so they passed without the marks. The owner is now cut off from the storage nodes, and a case of 12 s is added. The witness's limit fell from 11 s to 1 s |
+| `test_manager_that_missed_its_revocation_*`, `StateDirectoryWarningTest`, `UnreadableBlockThatIsNotConverted*` | Weakened, repaired | Their 10 s of queries and their limits of 30 s are back. `VolumeHealthTest` has the advice for an ordinary volume |
+| Three cases of `HostBranchRestoreTest` | Weakened, repaired | They could pass without a conflict, and now assert the journaled update |
+| `RemovedManifestOfAnEarlierRelease*` | Weakened, repaired | Its successors use that release's real format, but lacked its unmet target. `RemovedManifestIsReportedBesideADamagedBackup` has it |
+| Six tests of commands without the metadata replicas | **Weaker**, accepted | They expect a timeout where a host confirmed the command, which was the bug. What survives is asserted as before |
+| `OldFrontendDoesNotResume*` | As strict | Together with `test_offered_features.py`, which shows the refused load on QEMU 7.2 with `STATUS` hidden |
+| Two tests of repeated writes, `SharesLeaveSpaceForWaitingData*` | Removed with their reverted fixes | They were added after 19871c9e. Their bugs have expected failures |
+| Twelve expected failures that could not get worse | Stricter | They got a limit or a safety assertion. Three were seen to fail with a worse product |
+| `CommandWhileNoDriveIsWritable*`, `HostThatRestartsBeforeTheFirstSurvey*`, `UndrainThatOnlyItsNode*` | **Can hardly get worse** | They do notice a fix |
+| All others | As strict or stricter | `RefusalByTheDrivePositions*` now checks that such a refusal erases no moved group |

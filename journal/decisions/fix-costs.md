@@ -29,7 +29,8 @@ virtual machine. 4 KiB writes in µs, as p50 / p99. The last column is how long 
 The ranges overlap. In the last series the full host's median p99 is 21% higher, which three runs do not establish. Both versions collapse when the hypervisor withholds CPU time, since a full host has no margin.
 
 Each bug's file has its other costs. The largest are that an incremental backup reads all the data that it reuses, that a volume without a witness commits its root ten times a
-second, and that a saturated backend delivers about 3% less in simulation.
+second, and that a saturated backend delivers about 3% less in simulation. Every writing volume commits its root once a second: on slow drives, 100 slow writers thereby took 13% from a saturating
+reader. With four racks that are 65 to 80% full, the reserve for dirty data took a quarter from a fast writer. A tester (a model) measured both once or twice, on a busy machine.
 
 The other sections are about the fixes after commit 200f777.
 
