@@ -189,6 +189,32 @@ TEST(OversubscribedRebuildTest, CatchUpBetweenEquallySlowDevicesSuspendsNoNode) 
   EXPECT_TRUE(load.get_suspended_nodes().empty());
 }
 
+// A drive of 8 MiB/s takes 0.17 s for a unit of a full stripe. The paid rates need 13% of that
+// speed.
+TEST(SlowDriveRebuildTest, WritersKeepTheirPaidRatesAfterTwoDrivesAreWiped) {
+  TenantLoad load(std::vector<TenantOptions>(
+      2, {.paid_iops = 100, .is_writing = true, .is_destage_urgent = true}));
+  load.set_total_iops(TenantLoad::kNodeCount * 20'000);
+  load.measure_for(500ms);
+  load.set_total_iops(TenantLoad::kNodeCount * 8.0 * kMiB / kPaidIoBytes);
+  load.measure_for(10s);
+  load.measure_for(2s);
+  expect_at_least("worst_window_before_rebuild", load.get_worst_window(), kSteadyWindowTarget);
+  StripeCluster& cluster = load.get_cluster();
+  for (const std::size_t index : {0U, 1U}) {
+    cluster.stop_server(cluster.get_servers()[index]);
+    load.get_device(index).wipe_contents();
+    cluster.start_server(cluster.get_servers()[index]);
+  }
+  load.measure_for(StripeClusterOptions().controller.replacement_delay);
+  load.measure_for(12s);
+  const auto usage_by_node = cluster.check_redundancy().load.usage_by_node;
+  EXPECT_GT(usage_by_node.at("storage0").copied_bytes + usage_by_node.at("storage1").copied_bytes,
+            0);
+  expect_at_least("worst_window", load.get_worst_window(), kDisturbedWindowTarget,
+                  ExpectedFailure{.regression_limit = 0.4});
+}
+
 TEST_P(FleetTest, RebuildProgressesAndReservationsHold) {
   start_load(0.6);
   StripeCluster& cluster = load_.get_cluster();
