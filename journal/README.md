@@ -6,7 +6,7 @@ guesses and the choice. Its figures date from that decision; [docs](../docs) has
 Each file in [bugs](bugs) records one bug: its finder, its symptom, its cause, the fix or the failed attempts, its test and
 its cost. The tables omit most of them. A prefix such as `k14` is the id under which the bug was first listed. [fix-costs](decisions/fix-costs.md) has what
 the fixes cost together, and how the fixes themselves went wrong.
-`bugs/reproducers.tar.xz` has the model-written scripts, reports, leads and test reviews of the independent testers of 4020294 and of its fixes, the later ones under `094c9aa8/` and `cd8e8948/`. They
+`bugs/reproducers.tar.xz` has the model-written scripts, reports, leads and test reviews of the independent testers of 4020294 and of its fixes, the later ones under `094c9aa8/`, `cd8e8948/` and `19871c9e/`. They
 import the libraries of the earlier reproducers, which are not in this repository.
 
 ## Overall design
