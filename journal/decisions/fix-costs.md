@@ -25,8 +25,14 @@ virtual machine. 4 KiB writes in µs, as p50 / p99. The last column is how long 
 | 5e7d785a | 52 / 97 | 202 / 1,311 | 60,243 | 0.95 | 2 s |
 | 4020294 | 55 / 118 | 182 / 1,122 | 60,241 | 0.95 | 3 s |
 | 5e7d785a | 48 / 96 | 164 / 1,065 | 60,246 | 0.94 | 1 s |
+| 4020294 | 52 / 121 | 148 / 877 | 60,245 | 0.95 | 1 s |
+| 286de87f | 53 / 106 | 152 / 877 | 60,244 | 0.95 | 1 s |
+| 4020294 | 52 / 95 | 195 / 1,090 | 60,242 | 0.95 | 2 s |
+| 286de87f | 53 / 105 | 180 / 1,028 | 60,247 | 0.95 | 1 s |
+| 4020294 | 52 / 102 | 177 / 1,073 | 60,245 | 0.95 | 3 s |
+| 286de87f | 53 / 104 | 203 / 1,229 | 60,245 | 0.95 | 1 s |
 
-The ranges overlap. In the last series the full host's median p99 is 21% higher, which three runs do not establish. Both versions collapse when the hypervisor withholds CPU time, since a full host has no margin.
+The ranges overlap. The full host's median p99 is 21% higher with 5e7d785a, and 4% lower with 286de87f, whose storage nodes use 7% more CPU time. Three runs establish none of that. Both versions collapse when the hypervisor withholds CPU time, since a full host has no margin.
 
 Each bug's file has its other costs. The largest are that an incremental backup reads all the data that it reuses, that a volume without a witness commits its root ten times a
 second, and that a saturated backend delivers about 3% less in simulation. Every writing volume commits its root once a second: on slow drives, 100 slow writers thereby took 13% from a saturating
