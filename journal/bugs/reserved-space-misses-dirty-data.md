@@ -20,3 +20,6 @@ the size of its own log copy as dirty bytes. That was not coded, since the healt
 
 **Open.** The rebuild of a rack can take the reserve, since repair leaves only 1/32 of each drive (`RebuildOfARackLeavesSpace*`, an expected failure). Subtracting the dirty data from that
 floor [was tried and reverted](rack-rebuild-takes-reserved-space.md): the shares became zero in a cluster that was not full.
+
+**The script still fails at times (open).** On 286de87f and a loaded machine, an independent tester (a model; part: the final check) saw `snapshots` and `manager_restart` fail once each, and the control, a partition
+alone, in one of two runs. All three had passed for the fix's author. The cluster fills in about 3 s, so the survey probably comes too late; that is a guess. `HostThatRestartsBeforeTheFirstSurvey*` covers only a missing first report.
