@@ -408,3 +408,6 @@ A model that wrote none of these changes read them, and the last commits before 
 | Twelve expected failures that could not get worse | Stricter | They got a limit or a safety assertion. Three were seen to fail with a worse product |
 | `CommandWhileNoDriveIsWritable*`, `HostThatRestartsBeforeTheFirstSurvey*`, `UndrainThatOnlyItsNode*` | **Can hardly get worse** | They do notice a fix |
 | All others | As strict or stricter | `RefusalByTheDrivePositions*` now checks that such a refusal erases no moved group |
+
+`test_foreign_state_is_refused_and_still_serves_its_own_cluster` then failed once in its setup: only one of its two hosts had a usage journal, and `exchange_files` required equal names.
+It now exchanges all files that match. Its assertions, timing and workload are unchanged.

@@ -27,10 +27,16 @@ def read_journals(directory: Path) -> dict[str, bytes]:
 
 
 def exchange_files(directory: Path, other_directory: Path, pattern: str) -> None:
-    for path in list(directory.glob(pattern)):
-        shutil.move(path, directory / "exchanged")
-        shutil.move(other_directory / path.name, path)
-        shutil.move(directory / "exchanged", other_directory / path.name)
+    """The names can differ, since only some hosts have a usage journal."""
+    temporary_directory = directory / "exchanged"
+    temporary_directory.mkdir()
+    for source, target in [(directory, temporary_directory), (other_directory, directory),
+                           (temporary_directory, other_directory)]:
+        paths = list(source.glob(pattern))
+        assert paths, f"{source} has no file that matches {pattern}"
+        for path in paths:
+            shutil.move(path, target)
+    temporary_directory.rmdir()
 
 
 def is_start_refused(cluster: LocalCluster, name: str, cause: str) -> bool:
