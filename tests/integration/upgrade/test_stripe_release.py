@@ -1,4 +1,4 @@
-"""The current binary opens the crashed clusters of release 4020294."""
+"""The current binary opens the crashed clusters of the releases that have stripes."""
 
 from collections.abc import Iterator
 
@@ -11,13 +11,15 @@ from upgrade_fixture import (
 )
 from upgraded_cluster import UpgradedCluster
 
+RELEASES = ["4020294", "38b6b234"]
+
 
 @pytest.fixture
 def upgraded(
     request: pytest.FixtureRequest, unstarted_cluster: LocalCluster
 ) -> Iterator[UpgradedCluster]:
     with use_archived_machine(unstarted_cluster.directory):
-        yield UpgradedCluster(unstarted_cluster, getattr(request, "param", "4020294"))
+        yield UpgradedCluster(unstarted_cluster, request.param)
 
 
 def get_snapshot_model(upgraded: UpgradedCluster, name: str) -> VolumeModel:
@@ -45,6 +47,7 @@ def verify_volumes(upgraded: UpgradedCluster) -> None:
 
 
 @pytest.mark.sanitize
+@pytest.mark.parametrize("upgraded", RELEASES, indirect=True)
 def test_volumes_snapshots_keys_and_backups_open_whole(upgraded: UpgradedCluster) -> None:
     cluster = upgraded.cluster
     cluster.run("cluster", "up", cluster.directory)
@@ -71,6 +74,7 @@ def test_volumes_snapshots_keys_and_backups_open_whole(upgraded: UpgradedCluster
         model.verify_contents(copy.attach().nbd_uri)
 
 
+@pytest.mark.parametrize("upgraded", RELEASES, indirect=True)
 def test_metadata_backup_restores_current_records(upgraded: UpgradedCluster) -> None:
     cluster = upgraded.cluster
     (cluster.directory / "etcd0/data").rename(cluster.directory / "etcd0/lost")
