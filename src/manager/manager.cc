@@ -33,6 +33,8 @@
 #include "manager/status/cluster_status.h"
 #include "manager/status/manager_visibility.h"
 #include "manager/transfers/transfer_commands.h"
+#include "manager/upgrade/stop_check.h"
+#include "manager/upgrade/upgrade_commands.h"
 #include "manager/volumes/attachment.h"
 #include "manager/volumes/migration.h"
 #include "manager/volumes/root_commands.h"
@@ -294,6 +296,18 @@ class ActiveManager final : public Manager {
                                           Duration timeout) override {
     return run_operation(services_, try_update_drive, std::move(request), timeout);
   }
+  Future<Result<api::ListStopBlockersResponse>> list_stop_blockers(
+      api::ListStopBlockersRequest request, Duration timeout) override {
+    return run_operation(services_, try_list_stop_blockers, std::move(request), timeout);
+  }
+  Future<Result<api::UpgradeStatus>> get_upgrade_status(api::GetUpgradeStatusRequest request,
+                                                        Duration timeout) override {
+    return run_operation(services_, try_get_upgrade_status, std::move(request), timeout);
+  }
+  Future<Result<api::UpgradeStatus>> finalize_upgrade(api::FinalizeUpgradeRequest request,
+                                                      Duration timeout) override {
+    return run_operation(services_, try_finalize_upgrade, std::move(request), timeout);
+  }
   Future<Result<api::Revocations>> update_revocation(api::UpdateRevocationRequest request,
                                                      Duration timeout) override {
     return run_operation(services_, try_update_revocation, std::move(request), timeout);
@@ -316,7 +330,8 @@ class ActiveManager final : public Manager {
   }
 
  private:
-  // The record serves only the status report. A restore replaces it with an older one.
+  // The record serves the status report and the finalization. A restore replaces it with an older
+  // one.
   Future<> register_in_each_generation(ManagerOptions options) {
     const auto get_generation = [this] {
       return context_.store.get_history().generation.generation();
@@ -336,6 +351,7 @@ class ActiveManager final : public Manager {
     request.set_role(proto::NODE_ROLE_MANAGER);
     request.set_rack(options.rack);
     request.set_shard_count(1);
+    request.set_program_release(to_integer(kCurrentRelease));
     request.set_metrics_url(options.metrics_url);
     request.mutable_shard()->set_address(options.advertised_address);
     request.mutable_shard()->set_incarnation(context_.loop.generate_random() | 1);

@@ -139,6 +139,12 @@ class Manager {
       admin::v1::ListDrivesRequest request, Duration timeout) = 0;
   virtual Future<Result<admin::v1::Drive>> update_drive(admin::v1::UpdateDriveRequest request,
                                                         Duration timeout) = 0;
+  virtual Future<Result<admin::v1::ListStopBlockersResponse>> list_stop_blockers(
+      admin::v1::ListStopBlockersRequest request, Duration timeout) = 0;
+  virtual Future<Result<admin::v1::UpgradeStatus>> get_upgrade_status(
+      admin::v1::GetUpgradeStatusRequest request, Duration timeout) = 0;
+  virtual Future<Result<admin::v1::UpgradeStatus>> finalize_upgrade(
+      admin::v1::FinalizeUpgradeRequest request, Duration timeout) = 0;
   virtual Future<Result<admin::v1::BackupMetadataResponse>> back_up_metadata(
       admin::v1::BackupMetadataRequest request, Duration timeout) = 0;
   // Fails with kPermissionDenied if the nodes' reports show that `caller` is revoked.

@@ -16,6 +16,7 @@
 #include "base/task_set.h"
 #include "manager/binding_request.h"
 #include "manager/context.h"
+#include "manager/placement/comparison_tracker.h"
 #include "manager/placement/group_controller.h"
 #include "manager/status/fleet_survey.h"
 #include "manager/store/volume_id_allocator.h"
@@ -33,6 +34,7 @@ struct AdminServices {
   TaskSet notifications;
   // By the key of each snapshot schedule whose latest run on this manager has failed.
   std::map<std::string, std::string> schedule_failures;
+  stripe::ComparisonTracker stop_comparisons;  // See list_backend_stop_blockers().
 };
 
 // Writing this key ends the binding of the command, and those of the few others that share it.
@@ -116,6 +118,8 @@ inline constexpr bool kIsQuery = std::is_same_v<Request, admin::v1::BindCommandR
                                  std::is_same_v<Request, admin::v1::ListSnapshotSchedulesRequest> ||
                                  std::is_same_v<Request, admin::v1::ListRevocationsRequest> ||
                                  std::is_same_v<Request, admin::v1::ListMasterKeysRequest> ||
+                                 std::is_same_v<Request, admin::v1::ListStopBlockersRequest> ||
+                                 std::is_same_v<Request, admin::v1::GetUpgradeStatusRequest> ||
                                  std::is_same_v<Request, admin::v1::ListImagesRequest>;
 
 template <typename Request, typename Response>

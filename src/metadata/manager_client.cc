@@ -133,6 +133,9 @@ Future<Result<proto::RegisterShardResponse>> ManagerClient::register_shard(
   if (journal_ != nullptr) {
     *request.mutable_stored_objects() = journal_->describe_stored_objects();
   }
+  const ClusterVersion& version = loop_.get_cluster_version();
+  request.set_program_release(to_integer(version.get_program_release()));
+  request.mutable_stored_objects()->set_cluster_release(to_integer(version.get_release()));
   Duration timeout = kRegistrationTimeout;
   Backoff backoff(kInitialBackoff, kMaxBackoff);
   std::uint64_t failure_count = 0;

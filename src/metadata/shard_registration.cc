@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/probe.h"
+#include "metadata/version_follower.h"
 #include "rpc/rpc_server.h"
 
 namespace twinblk {
@@ -16,13 +17,24 @@ constexpr Duration kPollInterval = std::chrono::seconds(2);
 
 }  // namespace
 
+ShardRegistration::ShardRegistration(EventLoop& loop, ManagerClient& manager,
+                                     const ShardOptions& shard)
+    : loop_(loop), manager_(manager), shard_(shard) {
+  if (shard.shard_index == 0) {
+    version_follower_ = follow_cluster_version(loop, manager);
+  }
+}
+
 void ShardRegistration::register_methods(RpcServer& server) const {
   manager_.get_journal().register_methods(server);
   using Reply = Result<Message<proto::GetIncarnationResponse>>;
   server.register_method<proto::GetIncarnationRequest, proto::GetIncarnationResponse>(
       {"manager"}, [this](const PeerIdentity& /*peer*/, const auto& /*request*/) {
         Message<proto::GetIncarnationResponse> response;
+        const ClusterVersion& version = loop_.get_cluster_version();
         response.body.set_incarnation(shard_.incarnation);
+        response.body.set_program_release(to_integer(version.get_program_release()));
+        response.body.set_cluster_release(to_integer(version.get_release()));
         return Future<Reply>::make_ready(std::move(response));
       });
 }

@@ -12,11 +12,11 @@ namespace twinblk {
 class RpcServer;
 
 // One shard's right to act for its node (I25). The managers enforce it; this class lets a process
-// that has lost it stop. The constructor's arguments outlive it, and it outlives its Futures.
+// that has lost it stop, and keeps its cluster version current. The constructor's arguments outlive
+// it, and it outlives its Futures.
 class ShardRegistration {
  public:
-  ShardRegistration(EventLoop& loop, ManagerClient& manager, const ShardOptions& shard)
-      : loop_(loop), manager_(manager), shard_(shard) {}
+  ShardRegistration(EventLoop& loop, ManagerClient& manager, const ShardOptions& shard);
 
   // Answers the managers' probes, which keep another process from taking the node's name, and their
   // requests to the journal.
@@ -55,6 +55,7 @@ class ShardRegistration {
   std::uint64_t machine_generation_ = 0;
   Status rejection_;
   Condition rejected_;
+  Future<> version_follower_;
 };
 
 }  // namespace twinblk

@@ -161,6 +161,14 @@ void add_metrics(MetricSet& metrics, const admin::v1::ClusterStatus& status) {
   for (const admin::v1::Node& node : status.nodes()) {
     metrics.add_value({"cluster_down_nodes", "Registered nodes that do not answer.", "role"},
                       node.state() == "down", node.role());
+    metrics.add_value(
+        {"cluster_nodes", "Registered nodes by the version of their program.", "version"}, 1,
+        node.version().empty() ? "unknown" : node.version());
+  }
+  if (!status.cluster_version().empty()) {
+    metrics.add_value(
+        {"cluster_upgrade_finalized", "0 while a node is ahead of the cluster version.", "version"},
+        status.is_upgrade_finalized(), status.cluster_version());
   }
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/probe.h"
 #include "proto/control.pb.h"
+#include "rpc/later_version.h"
 
 namespace twinblk::rpc {
 namespace {
@@ -105,7 +106,8 @@ void ClientConnection::start_call(Call& call, EncodedFrame request,
   call.deadline_ = parameters.send_deadline;
   call.request_ = std::move(request);
   call.request_.finish_frame(
-      {.kind = FrameKind::kRequest, .call_id = call.call_id_, .method_id = parameters.method_id});
+      {.kind = FrameKind::kRequest, .call_id = call.call_id_, .method_id = parameters.method_id},
+      FrameVersion::describe_process(version_));
   calls_.push_back(call);
   if (stream_ == nullptr) {
     if (!connect_task_.is_pending()) {
@@ -150,7 +152,7 @@ void ClientConnection::present_capability(std::uint64_t object_id) {
   }
   Result<EncodedFrame> frame =
       encode_frame(FrameKind::kRequest, kIgnoredCallId, get_method_id<proto::SignedCapability>(),
-                   entry->capability, {});
+                   entry->capability, {}, FrameVersion::describe_process(version_));
   if (frame.is_ok()) {
     queued_bytes_ += send_frame(*stream_, *std::move(frame));
   }
@@ -184,7 +186,14 @@ Future<Status> ClientConnection::receive_responses() {
     const Result<bool> has_frame = reader_->parse_frame();
     CO_RETURN_IF_ERROR(has_frame);
     if (*has_frame) {
-      CO_RETURN_IF_ERROR(deliver_response(reader_->take_frame()));
+      Frame frame = reader_->take_frame();
+      if (const Release release = get_cluster_release(frame.header); !version_.allows(release)) {
+        // A manager's response is how a node learns the version, and has no data for its devices.
+        const Status status =
+            co_await admit_later_version(loop_, release, stream_->get_peer().role != "manager");
+        CO_RETURN_IF_ERROR(status);
+      }
+      CO_RETURN_IF_ERROR(deliver_response(std::move(frame)));
       continue;
     }
     Result<Buffer> input = co_await reader_->receive_input();
@@ -194,7 +203,7 @@ Future<Status> ClientConnection::receive_responses() {
 }
 
 Status ClientConnection::deliver_response(Frame frame) {
-  const auto entry = calls_.find(frame.header.call_id.value());
+  const auto entry = calls_.find(get_call_id(frame.header));
   if (entry == calls_.end()) {
     return {};
   }
@@ -294,9 +303,10 @@ Future<bool> ClientConnection::probe_stream() {
   if (reader_->get_received_bytes() != received_bytes) {
     co_return true;
   }
-  queued_bytes_ += send_frame(
-      *stream_, *encode_frame(FrameKind::kRequest, kIgnoredCallId,
-                              get_method_id<proto::PingRequest>(), proto::PingRequest(), {}));
+  queued_bytes_ +=
+      send_frame(*stream_, *encode_frame(FrameKind::kRequest, kIgnoredCallId,
+                                         get_method_id<proto::PingRequest>(), proto::PingRequest(),
+                                         {}, FrameVersion::describe_process(version_)));
   std::uint64_t transmitted_bytes = 0;
   do {
     transmitted_bytes = get_transmitted_bytes();

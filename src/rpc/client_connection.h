@@ -118,6 +118,7 @@ class ClientConnection {
   void close_stream(const Status& cause);
 
   EventLoop& loop_;
+  const ClusterVersion& version_ = loop_.get_cluster_version();
   Network& network_;
   const Endpoint endpoint_;
   CapabilityStore& capabilities_;

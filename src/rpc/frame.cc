@@ -29,10 +29,13 @@ Status validate_header(const FrameHeader& header, FrameKind expected_kind) {
     return make_error(ErrorCode::kCorruption, "RPC frame has magic={:#x}, expected {:#x}",
                       header.magic.value(), kFrameMagic);
   }
-  if (header.version != kFrameVersion) {
-    return make_error(ErrorCode::kUnsupported,
-                      "RPC frame has version={}, expected {}: the peer runs another release; {}",
-                      header.version.value(), kFrameVersion, kUpgradeAdvice);
+  constexpr int kMinVersion = to_integer(kPreviousRelease) + kFrameVersionOffset;
+  constexpr int kMaxVersion = to_integer(kCurrentRelease) + kFrameVersionOffset;
+  if (header.version < kMinVersion || header.version > kMaxVersion) {
+    return make_error(
+        ErrorCode::kUnsupported,
+        "RPC frame has version={}, expected {} to {}: the peer runs another release; {}",
+        header.version.value(), kMinVersion, kMaxVersion, kUpgradeAdvice);
   }
   if (header.header_checksum != compute_header_checksum(header)) {
     return make_error(ErrorCode::kCorruption,
@@ -52,9 +55,12 @@ Status validate_header(const FrameHeader& header, FrameKind expected_kind) {
 
 }  // namespace
 
-void EncodedFrame::finish_frame(FrameHeader header) {
+void EncodedFrame::finish_frame(FrameHeader header, FrameVersion version) {
   header.magic = kFrameMagic;
-  header.version = kFrameVersion;
+  header.version = to_integer(version.cluster_release) + kFrameVersionOffset;
+  if (header.kind == FrameKind::kRequest && version.cluster_release < version.program_release) {
+    header.call_id |= std::uint64_t{to_integer(version.program_release)} << kCallIdBits;
+  }
   header.body_bytes = static_cast<std::uint32_t>(get_body().size());
   header.payload_bytes = static_cast<std::uint32_t>(get_total_size(payload));
   header.body_checksum = compute_crc32c(get_body());
@@ -103,16 +109,17 @@ Result<EncodedFrame> serialize_message(const google::protobuf::MessageLite& body
 }
 
 Result<EncodedFrame> encode_frame(FrameKind kind, std::uint64_t call_id, std::uint32_t method_id,
-                                  const google::protobuf::MessageLite& body, BufferList payload) {
+                                  const google::protobuf::MessageLite& body, BufferList payload,
+                                  FrameVersion version) {
   Result<EncodedFrame> frame = serialize_message(body, std::move(payload));
   if (frame.is_ok()) {
-    frame->finish_frame({.kind = kind, .call_id = call_id, .method_id = method_id});
+    frame->finish_frame({.kind = kind, .call_id = call_id, .method_id = method_id}, version);
   }
   return frame;
 }
 
 EncodedFrame encode_status_frame(std::uint64_t call_id, std::uint32_t method_id,
-                                 const Status& status) {
+                                 const Status& status, FrameVersion version) {
   const std::string_view text =
       status.is_ok() ? "" : status.get_message().substr(0, kMaxErrorMessageBytes);
   EncodedFrame frame = EncodedFrame::allocate(text.size());
@@ -120,7 +127,8 @@ EncodedFrame encode_status_frame(std::uint64_t call_id, std::uint32_t method_id,
   frame.finish_frame({.kind = FrameKind::kResponse,
                       .error_code = status.get_code(),
                       .call_id = call_id,
-                      .method_id = method_id});
+                      .method_id = method_id},
+                     version);
   return frame;
 }
 

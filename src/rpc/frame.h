@@ -4,11 +4,13 @@
 
 #include <google/protobuf/message_lite.h>
 
+#include <algorithm>
 #include <boost/endian/arithmetic.hpp>
 #include <cstdint>
 #include <string_view>
 
 #include "base/buffer.h"
+#include "base/cluster_version.h"
 #include "base/future.h"
 #include "base/status.h"
 #include "base/types.h"
@@ -22,11 +24,25 @@ inline constexpr std::uint64_t kMaxRpcPayloadBytes = 64 * kMiB;
 namespace rpc {
 
 inline constexpr std::uint32_t kFrameMagic = 0x50524254;  // "TBRP"
-inline constexpr std::uint16_t kFrameVersion = 3;
 // For the errors that a peer with another version causes.
 inline constexpr std::string_view kUpgradeAdvice =
-    "to upgrade, stop every manager, restart every storage node and host with the new release, and "
-    "then start the managers (see Upgrade in docs/guide/operations.md)";
+    "`twinblk upgrade status` lists the versions, and docs/guide/upgrades.md has the steps";
+
+// A frame's version is the cluster version that its sender uses, plus this.
+inline constexpr std::uint16_t kFrameVersionOffset = 2;
+// While the cluster version is below the client's own release, the top byte of call_id has that
+// release. Servers of all releases repeat it in the response.
+inline constexpr int kCallIdBits = 56;
+
+// What a frame states about its sender.
+struct FrameVersion {
+  static FrameVersion describe_process(const ClusterVersion& version) {
+    return {version.get_release(), version.get_program_release()};
+  }
+
+  Release cluster_release = kCurrentRelease;
+  Release program_release = kCurrentRelease;  // Only of a request.
+};
 
 enum class FrameKind : std::uint8_t { kRequest = 1, kResponse = 2 };
 
@@ -43,6 +59,18 @@ struct FrameHeader {
   boost::endian::little_uint32_t header_checksum;
 };
 static_assert(sizeof(FrameHeader) == 36);
+
+// These require a header that a FrameReader has accepted.
+inline Release get_cluster_release(const FrameHeader& header) {
+  return static_cast<Release>(header.version - kFrameVersionOffset);
+}
+inline Release get_program_release(const FrameHeader& request) {
+  return std::max(get_cluster_release(request),
+                  static_cast<Release>(request.call_id >> kCallIdBits));
+}
+inline std::uint64_t get_call_id(const FrameHeader& header) {
+  return header.call_id & ((std::uint64_t{1} << kCallIdBits) - 1);
+}
 
 // A received frame. `body` may share the stream's receive buffer; `payload` does not.
 struct Frame {
@@ -66,7 +94,7 @@ struct EncodedFrame {
     return header_and_body.get_mutable_bytes().subspan(sizeof(FrameHeader));
   }
   // Stores `header` with the magic, the version, the sizes and the checksums.
-  void finish_frame(FrameHeader header);
+  void finish_frame(FrameHeader header, FrameVersion version);
 
   Buffer header_and_body;
   BufferList payload;
@@ -88,9 +116,10 @@ std::uint32_t compute_header_checksum(const FrameHeader& header);
 Result<EncodedFrame> serialize_message(const google::protobuf::MessageLite& body,
                                        BufferList payload);
 Result<EncodedFrame> encode_frame(FrameKind kind, std::uint64_t call_id, std::uint32_t method_id,
-                                  const google::protobuf::MessageLite& body, BufferList payload);
+                                  const google::protobuf::MessageLite& body, BufferList payload,
+                                  FrameVersion version = {});
 EncodedFrame encode_status_frame(std::uint64_t call_id, std::uint32_t method_id,
-                                 const Status& status);
+                                 const Status& status, FrameVersion version = {});
 
 // Returns the number of bytes queued.
 std::size_t send_frame(Stream& stream, EncodedFrame frame);
@@ -111,7 +140,7 @@ class FrameReader {
   Future<Result<Buffer>> receive_input();
   void add_input(Buffer input);
   // Returns true if a frame is complete. Fails with kCorruption for a malformed frame and with
-  // kUnsupported for another version; the reader is then unusable.
+  // kUnsupported for an unknown version; the reader is then unusable.
   Result<bool> parse_frame();
   Frame take_frame();
 

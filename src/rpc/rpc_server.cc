@@ -9,6 +9,7 @@
 #include "base/probe.h"
 #include "base/synchronization.h"
 #include "proto/control.pb.h"
+#include "rpc/later_version.h"
 
 namespace twinblk {
 namespace {
@@ -33,12 +34,14 @@ constexpr Duration kStartTimeout = std::chrono::seconds(10);
 
 struct RpcServer::Connection {
   const std::optional<AccessTable>& access_table;
+  const ClusterVersion& version;
   std::shared_ptr<std::uint64_t> server_request_bytes;
   PeerIdentity peer;
   Stream* stream = nullptr;  // Null after the connection has closed.
   std::size_t request_count = 0;
   std::uint64_t request_bytes = 0;
   std::uint64_t completed_count = 0;
+  bool was_refused = false;
   Condition request_completed;
 };
 
@@ -82,9 +85,9 @@ void RpcServer::IncomingCall::send_response(const google::protobuf::MessageLite&
   if (connection_->stream == nullptr) {
     return;
   }
-  Result<rpc::EncodedFrame> response =
-      rpc::encode_frame(rpc::FrameKind::kResponse, frame_.header.call_id, frame_.header.method_id,
-                        body, std::move(payload));
+  Result<rpc::EncodedFrame> response = rpc::encode_frame(
+      rpc::FrameKind::kResponse, frame_.header.call_id, frame_.header.method_id, body,
+      std::move(payload), rpc::FrameVersion::describe_process(connection_->version));
   if (response.is_ok()) {
     rpc::send_frame(*connection_->stream, *std::move(response));
   } else {
@@ -97,7 +100,8 @@ void RpcServer::IncomingCall::send_status(const Status& status) {
   if (connection_->stream != nullptr) {
     rpc::send_frame(
         *connection_->stream,
-        rpc::encode_status_frame(frame_.header.call_id, frame_.header.method_id, status));
+        rpc::encode_status_frame(frame_.header.call_id, frame_.header.method_id, status,
+                                 rpc::FrameVersion::describe_process(connection_->version)));
   }
 }
 
@@ -159,6 +163,7 @@ Future<> RpcServer::accept_connections(std::unique_ptr<Listener> listener) {
 Future<> RpcServer::serve_connection(std::unique_ptr<Stream> stream) {
   const auto connection =
       std::make_shared<Connection>(Connection{.access_table = access_table_,
+                                              .version = version_,
                                               .server_request_bytes = request_bytes_,
                                               .peer = stream->get_peer(),
                                               .stream = stream.get()});
@@ -199,8 +204,20 @@ Future<Status> RpcServer::receive_requests(std::shared_ptr<Connection> connectio
     CO_RETURN_IF_ERROR(has_frame);
     if (*has_frame) {
       rpc::Frame frame = reader.take_frame();
-      if (is_starting_ &&
-          frame.header.method_id != rpc::get_method_id<proto::GetIncarnationRequest>()) {
+      if (rpc::get_program_release(frame.header) < version_.get_release()) {
+        refuse_earlier_program(*connection, frame.header);
+        continue;
+      }
+      // A process can be identified before it is able to serve.
+      const auto can_wait = [&frame] {
+        return frame.header.method_id != rpc::get_method_id<proto::GetIncarnationRequest>();
+      };
+      if (const Release release = rpc::get_cluster_release(frame.header);
+          !version_.allows(release)) {
+        const Status status = co_await rpc::admit_later_version(loop_, release, can_wait());
+        CO_RETURN_IF_ERROR(status);
+      }
+      if (is_starting_ && can_wait()) {
         co_await wait_at_most(loop_, kStartTimeout, started_.wait());
         if (is_starting_) {
           co_return make_error(ErrorCode::kUnavailable, "the server has not started");
@@ -213,6 +230,24 @@ Future<Status> RpcServer::receive_requests(std::shared_ptr<Connection> connectio
     CO_RETURN_IF_ERROR(input);
     reader.add_input(*std::move(input));
   }
+}
+
+// The response has the request's version, so that the peer can print its message. Callers of every
+// release draw no conclusion from kUnavailable.
+void RpcServer::refuse_earlier_program(Connection& connection, const rpc::FrameHeader& request) {
+  COUNT_PROBE("rpc.earlier_program_refused");
+  const Status error = make_error(
+      ErrorCode::kUnavailable,
+      "{0} runs twinblk {1}, but the upgrade of the cluster to {2} is finalized; run {2} on it",
+      connection.peer.name, get_release_name(rpc::get_program_release(request)),
+      get_release_name(version_.get_release()));
+  if (!std::exchange(connection.was_refused, true)) {
+    spdlog::warn("refusing all requests: {}", error);
+  }
+  ++connection.completed_count;
+  rpc::send_frame(*connection.stream,
+                  rpc::encode_status_frame(request.call_id, request.method_id, error,
+                                           {.cluster_release = rpc::get_cluster_release(request)}));
 }
 
 void RpcServer::dispatch_call(IncomingCall call) {

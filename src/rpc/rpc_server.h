@@ -22,7 +22,8 @@
 
 namespace twinblk {
 
-// Serves RPC methods on one thread. It answers proto::PingRequest for any role.
+// Serves RPC methods on one thread. It answers proto::PingRequest for any role, and refuses
+// every request of a program that is earlier than the cluster version.
 //
 // The handlers of one connection start in arrival order and run concurrently. A handler continues
 // when its connection closes, and its PeerIdentity stays valid. Destroying the server cancels all
@@ -122,9 +123,11 @@ class RpcServer {
   Future<> accept_connections(std::unique_ptr<Listener> listener);
   Future<> serve_connection(std::unique_ptr<Stream> stream);
   Future<Status> receive_requests(std::shared_ptr<Connection> connection, rpc::FrameReader& reader);
+  void refuse_earlier_program(Connection& connection, const rpc::FrameHeader& request);
   void dispatch_call(IncomingCall call);
 
   EventLoop& loop_;
+  ClusterVersion& version_ = loop_.get_cluster_version();
   absl::node_hash_map<std::uint32_t, Method> methods_;
   std::optional<AccessTable> access_table_;
   bool is_starting_ = false;

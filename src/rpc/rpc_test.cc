@@ -265,8 +265,8 @@ TEST_F(RpcTest, MalformedFrameClosesOnlyItsConnection) {
   Future<TextResult> held = start_call("hold", 1min);
   const std::vector<std::function<void(rpc::FrameHeader&)>> modifications = {
       [](auto& header) { header.magic = 1; },
-      [](auto& header) { header.version = rpc::kFrameVersion - 1; },
-      [](auto& header) { header.version = rpc::kFrameVersion + 1; },
+      [](auto& header) { header.version = 2; },
+      [](auto& header) { header.version = 5; },
       [](auto& header) { header.kind = rpc::FrameKind::kResponse; },
       [](auto& header) { header.error_code = ErrorCode::kIoError; },
       [](auto& header) { header.body_bytes = kMaxRpcBodyBytes + 1; },
@@ -292,8 +292,9 @@ TEST_F(RpcTest, FrameOfVersion2IsRefusedWithTheUpgradeStep) {
   reinterpret_cast<rpc::FrameHeader*>(bytes.get_mutable_bytes().data())->version = 2;
   rpc::FrameReader reader(*stream, rpc::FrameKind::kResponse);
   reader.add_input(bytes);
-  EXPECT_THAT(std::string(reader.parse_frame().get_status().get_message()),
-              HasSubstr("version=2, expected 3: the peer runs another release; to upgrade, stop"));
+  EXPECT_THAT(
+      std::string(reader.parse_frame().get_status().get_message()),
+      HasSubstr("version=2, expected 3 to 4: the peer runs another release; `twinblk upgrade"));
 }
 
 TEST_F(RpcTest, PeerThatClosesWithoutAResponseIsReportedWithTheUpgradeStep) {
@@ -304,7 +305,7 @@ TEST_F(RpcTest, PeerThatClosesWithoutAResponseIsReportedWithTheUpgradeStep) {
   ASSERT_TRUE(simulator_.run_until_ready(stream->receive()).is_ok());
   stream.reset();
   EXPECT_THAT(std::string(simulator_.run_until_ready(call).get_status().get_message()),
-              HasSubstr("runs another release; to upgrade, stop every manager"));
+              HasSubstr("runs another release; `twinblk upgrade status`"));
 }
 
 TEST_F(RpcTest, UnparsableBodyGetsAnErrorResponse) {

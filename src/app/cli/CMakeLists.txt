@@ -1,6 +1,5 @@
 add_component(cli LIBRARIES twinblk_bench twinblk_cluster twinblk_floor twinblk_mapping
   twinblk_transfer CLI11::CLI11)
-target_compile_definitions(twinblk_cli PRIVATE TWINBLK_VERSION="${PROJECT_VERSION}")
 
 add_executable(twinblk twinblk_main.cc)
 target_link_libraries(twinblk PRIVATE twinblk_cli)

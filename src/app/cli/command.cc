@@ -5,6 +5,8 @@
 #include <CLI/CLI.hpp>
 #include <cstdio>
 
+#include "base/cluster_version.h"
+
 namespace twinblk {
 namespace {
 
@@ -140,7 +142,7 @@ CommandLine::CommandLine()
           "Sizes: G and GiB are 2^30 bytes, GB is 10^9 bytes, and likewise for K, M and T.\n"
           "Exit codes: 0 success, 1 failed or refused operation, 2 usage or configuration error.",
           "twinblk")) {
-  app_->set_version_flag("--version", "twinblk " TWINBLK_VERSION);
+  app_->set_version_flag("--version", "twinblk " + get_release_name(kCurrentRelease));
   app_->require_subcommand(1);
   get_root().add_shared_options({.example = "cluster up demo\n"
                                             "  export TWINBLK_CONFIG=demo/client.toml\n"

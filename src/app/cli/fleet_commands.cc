@@ -39,6 +39,7 @@ Status print_status(const Invocation& invocation) {
   Json nodes = Json::array();
   for (const Node& node : status->nodes()) {
     nodes.push_back(convert_to_json(node));
+    nodes.back()["version"] = make_nullable(node.version());
     nodes.back()["attached_paid_iops"] =
         node.role() == "host" ? Json(node.attached_paid_iops()) : Json();
     nodes.back()["max_paid_iops"] = node.max_paid_iops() != 0 ? Json(node.max_paid_iops()) : Json();
@@ -55,6 +56,7 @@ Status print_status(const Invocation& invocation) {
        {"problems", std::vector(status->problems().begin(), status->problems().end())},
        {"warnings", std::vector(status->warnings().begin(), status->warnings().end())},
        {"nodes", nodes},
+       {"cluster_version", make_nullable(status->cluster_version())},
        {"volume_count", status->volume_count()},
        {"attached_volume_count", status->attached_volume_count()},
        {"attached_paid_iops", status->attached_paid_iops()},
@@ -192,8 +194,7 @@ void add_fleet_commands(Command root) {
   root.add_command({"status", "Print the cluster's health, problems and nodes", "status --json"},
                    print_status);
 
-  const Command group =
-      root.add_group({"node", "Retire hosts and storage nodes", "node drain host2"});
+  const Command group = root.add_group({"node", "Stop and retire nodes", "node drain host2"});
   add_request_command(group,
                       {"drain", "Assign nothing new to a node, and move its data away",
                        "node drain storage3", kRebalanceTimeout},
@@ -216,6 +217,7 @@ void add_fleet_commands(Command root) {
       "a rollback of etcd, confirmed commands and fences can be undone",
       std::bind_front(&RemoveNodeRequest::set_accept_metadata_loss, request, true));
   add_abandon_command(group);
+  add_stop_check_command(group);
 }
 
 }  // namespace twinblk

@@ -30,6 +30,7 @@ int main(int argument_count, char** arguments) {
   twinblk::add_image_commands(root);
   twinblk::add_fleet_commands(root);
   twinblk::add_drive_commands(root);
+  twinblk::add_upgrade_commands(root);
   twinblk::add_top_command(root);
   twinblk::add_metadata_commands(root);
   twinblk::add_benchmark_command(root);

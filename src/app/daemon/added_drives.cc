@@ -78,6 +78,8 @@ Status AddedDrives::open_drive(ShardedNodeConfig config, std::uint32_t shard_ind
     return make_error(ErrorCode::kFailedPrecondition,
                       "it has been used; only an empty drive is added without a restart");
   }
+  devices->front().join_cluster_version();
+  RETURN_IF_ERROR(devices->front().store_cluster_version());
   const std::scoped_lock lock(mutex_);
   open_files_.insert(identify_file(options.path));
   drives_by_shard_[shard_index].push_back({std::move(config), *std::move(devices)});

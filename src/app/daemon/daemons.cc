@@ -162,6 +162,7 @@ class ShardedNode {
     std::uint64_t lock_id = distribution(random_source);
     for (const NodeDevice& device : devices_) {
       lock_id = device.get_lock_id().value_or(lock_id);
+      device.join_cluster_version();
     }
     incarnation_ = make_incarnation(lock_id, distribution(random_source));
   }

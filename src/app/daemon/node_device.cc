@@ -5,6 +5,7 @@
 
 #include <fstream>
 #include <future>
+#include <tuple>
 
 #include "app/daemon/process_restart.h"
 #include "base/checksum.h"
@@ -35,35 +36,28 @@ class FailedDevice final : public Device {
 
 class LabelBinding final : public ClusterBinding {
  public:
-  LabelBinding(std::unique_ptr<Device> whole_device, std::uint64_t cluster_id,
+  LabelBinding(std::shared_ptr<OpenDeviceLabel> label, const ClusterVersion& version,
                std::atomic<std::uint32_t>& unconfirmed_shard_count)
-      : whole_device_(std::move(whole_device)),
-        cluster_id_(cluster_id),
+      : label_(std::move(label)),
+        version_(version),
         unconfirmed_shard_count_(unconfirmed_shard_count) {}
 
-  std::uint64_t get_cluster_id() const override { return cluster_id_; }
+  std::uint64_t get_cluster_id() const override { return label_->get_initial_cluster_id(); }
 
+  // The label lacks the node's cluster version if the drive was new or absent. After a failure the
+  // managers judge the device by its contents, and the next start tries again.
   void confirm_cluster(std::uint64_t cluster_id) override {
-    if (cluster_id_ == 0 && --unconfirmed_shard_count_ == 0) {
-      write_ = write_cluster_id(cluster_id);
+    if (--unconfirmed_shard_count_ == 0) {
+      start_detached_thread([label = label_, cluster_id, release = version_.get_release()] {
+        std::ignore = label->update_label(cluster_id, release);
+      });
     }
   }
 
  private:
-  // After a failure the managers judge the device by its contents, and the next start tries again.
-  Future<> write_cluster_id(std::uint64_t cluster_id) {
-    const Status status = co_await bind_device_label(*whole_device_, cluster_id);
-    if (status.is_ok()) {
-      spdlog::info("labelled the device with cluster_id={:x}", cluster_id);
-    } else {
-      spdlog::error("cannot label the device with cluster_id={:x}: {}", cluster_id, status);
-    }
-  }
-
-  std::unique_ptr<Device> whole_device_;
-  std::uint64_t cluster_id_;
+  std::shared_ptr<OpenDeviceLabel> label_;
+  const ClusterVersion& version_;
   std::atomic<std::uint32_t>& unconfirmed_shard_count_;
-  Future<> write_;
 };
 
 Result<DeviceFile> open_device_file(DeviceFileOptions options) {
@@ -240,7 +234,19 @@ Result<NodeDevice> NodeDevice::open(const ShardedNodeConfig& config, DeviceRole 
   if (file->is_memory_backed()) {
     spdlog::warn("the device is in memory and does not survive a power loss");
   }
-  return NodeDevice(std::move(file), *std::move(layout), compute_lock_id(path));
+  auto label = std::make_shared<OpenDeviceLabel>(path, *file, *layout);
+  return NodeDevice(std::move(file), *std::move(layout), compute_lock_id(path), std::move(label));
+}
+
+void NodeDevice::join_cluster_version() const {
+  if (label_ != nullptr) {
+    add_to_cluster_version(label_);
+  }
+}
+
+Status NodeDevice::store_cluster_version() const {
+  RETURN_IF_ERROR(file_);
+  return label_->update_label(/*cluster_id=*/0, get_process_cluster_version().get_release());
 }
 
 std::unique_ptr<Device> NodeDevice::create_shard_device(UringEventLoop& loop,
@@ -256,8 +262,8 @@ std::unique_ptr<ClusterBinding> NodeDevice::create_cluster_binding(UringEventLoo
   if (!file_.is_ok()) {
     return nullptr;
   }
-  return std::make_unique<LabelBinding>(file_->create_device(loop, 0, layout_.shards[0].offset),
-                                        layout_.cluster_id, *unconfirmed_shard_count_);
+  return std::make_unique<LabelBinding>(label_, loop.get_cluster_version(),
+                                        *unconfirmed_shard_count_);
 }
 
 }  // namespace twinblk

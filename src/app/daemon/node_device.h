@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "app/daemon/config/config.h"
+#include "app/daemon/device_labels.h"
 #include "host/log/format/device_label.h"
 #include "io/device/file_device.h"
 #include "metadata/cluster_binding.h"
@@ -37,19 +38,26 @@ class NodeDevice {
   std::optional<std::uint64_t> get_lock_id() const { return lock_id_; }
   std::unique_ptr<Device> create_shard_device(UringEventLoop& loop,
                                               std::uint32_t shard_index) const;
+  // See add_to_cluster_version(). Call it once, when the device is known to be this node's.
+  void join_cluster_version() const;
+  // For a drive that is added to a running node. It blocks.
+  Status store_cluster_version() const;
   // Call it once for each shard. Returns null for a failed device.
   std::unique_ptr<ClusterBinding> create_cluster_binding(UringEventLoop& loop) const;
 
  private:
-  NodeDevice(Result<DeviceFile> file, DeviceLayout layout, std::optional<std::uint64_t> lock_id)
+  NodeDevice(Result<DeviceFile> file, DeviceLayout layout, std::optional<std::uint64_t> lock_id,
+             std::shared_ptr<OpenDeviceLabel> label = nullptr)
       : file_(std::move(file)),
         layout_(std::move(layout)),
         lock_id_(lock_id),
+        label_(std::move(label)),
         unconfirmed_shard_count_(std::make_unique<std::atomic<std::uint32_t>>(get_shard_count())) {}
 
   Result<DeviceFile> file_;
   DeviceLayout layout_;
   std::optional<std::uint64_t> lock_id_;
+  std::shared_ptr<OpenDeviceLabel> label_;  // Null for a failed device.
   std::unique_ptr<std::atomic<std::uint32_t>> unconfirmed_shard_count_;
 };
 

@@ -46,6 +46,7 @@ class VolumeLoop final : public EventLoop {
   Future<> yield_to_small_writes() override { return loop_.yield_to_small_writes(); }
   void record_small_write() override { loop_.record_small_write(); }
   std::uint64_t generate_random() override { return loop_.generate_random(); }
+  ClusterVersion& get_cluster_version() override { return loop_.get_cluster_version(); }
 
  private:
   EventLoop& loop_;

@@ -33,6 +33,7 @@ class UringEventLoop final : public EventLoop {
   Future<> yield_to_small_writes() override;
   void record_small_write() override;
   std::uint64_t generate_random() override;
+  ClusterVersion& get_cluster_version() override { return get_process_cluster_version(); }
 
   // Calls `function` on the loop's thread, in the order of the calls. Functions that have not run
   // when the loop is destroyed are dropped.

@@ -37,6 +37,12 @@ class MockManager : public Manager {
               (api::UpdateRevocationRequest, Duration));
   MOCK_METHOD(Future<Result<api::Revocations>>, list_revocations,
               (api::ListRevocationsRequest, Duration));
+  MOCK_METHOD(Future<Result<api::ListStopBlockersResponse>>, list_stop_blockers,
+              (api::ListStopBlockersRequest, Duration));
+  MOCK_METHOD(Future<Result<api::UpgradeStatus>>, get_upgrade_status,
+              (api::GetUpgradeStatusRequest, Duration));
+  MOCK_METHOD(Future<Result<api::UpgradeStatus>>, finalize_upgrade,
+              (api::FinalizeUpgradeRequest, Duration));
   MOCK_METHOD(Future<Result<api::Volume>>, revert_volume, (api::RevertVolumeRequest, Duration));
   MOCK_METHOD(Future<Result<api::Volume>>, encrypt_volume, (api::EncryptVolumeRequest, Duration));
   MOCK_METHOD(Future<Result<api::ListMasterKeysResponse>>, list_master_keys,

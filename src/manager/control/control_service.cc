@@ -41,6 +41,7 @@ using Method = Future<Result<Response>> (ControlService::*)(const PeerIdentity&,
 template <typename Request>
 constexpr bool kIsServedFromCache = std::is_same_v<Request, proto::SyncHostRequest> ||
                                     std::is_same_v<Request, proto::GetNodeRequest> ||
+                                    std::is_same_v<Request, proto::GetClusterVersionRequest> ||
                                     std::is_same_v<Request, proto::FindDeletedVolumesRequest> ||
                                     std::is_same_v<Request, proto::ConfirmDeletionsRequest> ||
                                     std::is_same_v<Request, proto::GetFreezeRecordRequest> ||
@@ -164,6 +165,7 @@ void ControlService::register_methods(RpcServer& server) {
   };
   add_method({"host", "storage"}, &ControlService::register_shard);
   add_method({"host", "storage"}, &ControlService::get_node);
+  add_method({"host", "storage"}, &ControlService::get_cluster_version);
   add_method({"host"}, &ControlService::sync_host);
   add_method({"storage"}, &ControlService::announce_stop);
   add_method({"host", "storage"}, &ControlService::find_deleted_volumes);
@@ -218,6 +220,13 @@ Future<Result<proto::NodeRecord>> ControlService::get_node(const PeerIdentity& p
                          request.name());
   }
   co_return *node;
+}
+
+Future<Result<proto::GetClusterVersionResponse>> ControlService::get_cluster_version(
+    const PeerIdentity& /*peer*/, proto::GetClusterVersionRequest /*request*/) {
+  proto::GetClusterVersionResponse response;
+  response.set_cluster_release(to_integer(context_.loop.get_cluster_version().get_release()));
+  co_return response;
 }
 
 Future<Result<proto::EmptyResponse>> ControlService::announce_stop(

@@ -26,6 +26,8 @@ class ControlService {
                                                               proto::RegisterShardRequest request);
   Future<Result<proto::NodeRecord>> get_node(const PeerIdentity& peer,
                                              proto::GetNodeRequest request);
+  Future<Result<proto::GetClusterVersionResponse>> get_cluster_version(
+      const PeerIdentity& peer, proto::GetClusterVersionRequest request);
   Future<Result<proto::EmptyResponse>> announce_stop(const PeerIdentity& peer,
                                                      proto::AnnounceStopRequest request);
   Future<Result<proto::SyncHostResponse>> sync_host(const PeerIdentity& peer,

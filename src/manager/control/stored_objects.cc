@@ -26,6 +26,12 @@ std::string find_lost_object(const MetadataCache& cache, const proto::StoredObje
   const auto is_unallocated = [&cluster](std::uint64_t volume_id) {
     return cluster.is_ok() && is_volume_id_ahead(*cluster, volume_id);
   };
+  const auto generation = parse_record<proto::GenerationRecord>(cache.get_entry(kGenerationKey));
+  if (const Release release = decode_release(objects.cluster_release());
+      generation.is_ok() && generation->revision() != 0 &&
+      release > decode_release(generation->format_version())) {
+    return fmt::format("the finalized upgrade to {}", get_release_name(release));
+  }
   if (is_unallocated(objects.max_root_volume_id())) {
     return fmt::format("the root of volume_id={}", objects.max_root_volume_id());
   }

@@ -299,6 +299,8 @@ Future<Result<proto::RegisterShardResponse>> NodeRegistry::register_shard(Reques
     remove_unlisted_devices(shard, list_fragment_generations(context_.cache, node.name()));
   }
   node.clear_is_absent();
+  node.set_program_release(request.program_release());
+  node.set_release_incarnation(incarnation);
   shard.set_address(request.shard().address());
   shard.set_incarnation(incarnation);
   shard.set_max_paid_iops(request.shard().max_paid_iops());

@@ -32,6 +32,7 @@ ComparisonTracker::Differences ComparisonTracker::record_poll(const GroupTable& 
         ++differences.new_count;
       } else if (now - time < 2 * interval + kListingDuration) {
         ++differences.uncompared_count;
+        differences.uncompared_group_ids.insert(group.id());
       }
     }
   }

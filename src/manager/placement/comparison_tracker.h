@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <set>
+
 #include "manager/placement/fleet_view.h"
 
 namespace twinblk::stripe {
@@ -18,6 +20,7 @@ class ComparisonTracker {
     std::size_t new_count = 0;  // Of groups whose difference is younger than kMinReportDelay.
     // Of groups whose difference is older, but may still be unknown to their members.
     std::size_t uncompared_count = 0;
+    std::set<std::uint64_t> uncompared_group_ids;
   };
 
   // `view` is of a poll that omitted no group.

@@ -409,4 +409,12 @@ Future<std::vector<std::string>> ReplicaQuorum::list_lagging_replicas() {
   co_return poll.get_lag_descriptions();
 }
 
+Future<std::set<std::string>> ReplicaQuorum::list_current_replica_nodes() {
+  const Revision revision = context_.store.get_position().revision();
+  ReplicaNodePoll poll(context_, context_.cache.get_replica_nodes(), revision);
+  co_await wait_at_most(context_.loop, kUpdateTimeout,
+                        poll.wait_for_answers(PollGoal::kEveryReplicaNode));
+  co_return list_replica_nodes_at(poll.get_durable_revisions(), revision);
+}
+
 }  // namespace twinblk

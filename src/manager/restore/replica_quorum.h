@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -45,6 +46,8 @@ class ReplicaQuorum {
   Future<Status> sync_write_quorum() { return quorum_sync_.request_read(); }
   // Describes each replica node that answers, but whose replica has not been current for 10 s.
   Future<std::vector<std::string>> list_lagging_replicas();
+  // The replica nodes that store the manager's latest revision within a second.
+  Future<std::set<std::string>> list_current_replica_nodes();
   // Changes the ReplicaNodeConfiguration whenever other replica nodes are selected, and repeats
   // the attempts to store a position on the drives. It never completes.
   Future<> change_replica_nodes_continuously();

@@ -919,7 +919,13 @@ class RestorePlanner {
     const std::uint64_t cluster_id =
         is_new_cluster() ? input_.restore_id : plan_.history.generation.cluster_id();
     proto::GenerationRecord& record = plan_.history.generation;
+    // The record's format version is the cluster version, which no restore lowers.
+    std::uint32_t format_version = record.format_version();
+    for (const auto& [shard, report] : input_.reports) {
+      format_version = std::max(format_version, report.cluster_release());
+    }
     record.Clear();
+    record.set_format_version(format_version);
     record.set_is_unverified(needs_evidence);
     record.mutable_refusals()->Add(refusals_.begin(), refusals_.end());
     record.set_cluster_id(cluster_id);

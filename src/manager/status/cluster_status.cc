@@ -16,6 +16,7 @@
 #include "manager/status/link_diagnosis.h"
 #include "manager/status/manager_visibility.h"
 #include "manager/status/volume_health.h"
+#include "manager/upgrade/node_versions.h"
 #include "metadata/lease/root_lease_transitions.h"
 #include "qos/tuning.h"
 
@@ -274,6 +275,30 @@ void add_schedule_failures(const std::map<std::string, std::string>& failures,
   }
 }
 
+void add_versions(const ManagerContext& context, const NodeVersions& versions,
+                  admin::v1::ClusterStatus& status) {
+  if (!context.cache.is_loaded()) {
+    return;
+  }
+  std::size_t earlier_count = 0;
+  for (admin::v1::Node& node : *status.mutable_nodes()) {
+    if (const auto version = versions.find(node.name()); version != versions.end()) {
+      node.set_version(format_release(version->second.program_release));
+      earlier_count += version->second.program_release < kCurrentRelease ? 1 : 0;
+    }
+  }
+  status.set_cluster_version(get_release_name(get_cluster_release(context)));
+  status.set_is_upgrade_finalized(is_upgrade_finalized(context, versions));
+  if (!status.is_upgrade_finalized()) {
+    status.add_warnings(
+        fmt::format("the upgrade from {} is not finalized; {}", status.cluster_version(),
+                    earlier_count == 0
+                        ? "see `twinblk upgrade status`, and run `twinblk upgrade finalize`"
+                        : fmt::format("{} node(s) are not upgraded, see `twinblk upgrade status`",
+                                      earlier_count)));
+  }
+}
+
 void set_health(admin::v1::ClusterStatus& status, std::vector<Problem> problems) {
   std::ranges::sort(problems, [](const Problem& left, const Problem& right) {
     return std::tie(right.level, right.is_cause, left.description) <
@@ -305,6 +330,7 @@ Future<Result<admin::v1::ClusterStatus>> collect_cluster_status(AdminServices& s
       store_status.is_ok() ? context.replicas.list_lagging_replicas()
                            : Future<std::vector<std::string>>::make_ready();
   Future<MasterKeyReport> key_check = check_master_keys(context);
+  Future<NodeVersions> version_check = collect_node_versions(context, /*asks_every_node=*/false);
   Future<RedundancyReport> backend_check = services.placement.check_redundancy();
   std::set<ShardId> unanswered_shards;
   Future<FleetSurvey> survey_call =
@@ -327,6 +353,7 @@ Future<Result<admin::v1::ClusterStatus>> collect_cluster_status(AdminServices& s
   const std::vector<std::string> expiring_certificates = co_await certificate_check;
   const std::vector<std::string> lagging_replicas = co_await replica_check;
   const MasterKeyReport keys = co_await key_check;
+  const NodeVersions versions = co_await version_check;
 
   admin::v1::ClusterStatus status;
   std::vector<Problem> problems;
@@ -364,6 +391,7 @@ Future<Result<admin::v1::ClusterStatus>> collect_cluster_status(AdminServices& s
   add_schedule_failures(services.schedule_failures, status);
   status.mutable_warnings()->Add(keys.warnings.begin(), keys.warnings.end());
   add_nodes(context, survey, visibility, status, problems);
+  add_versions(context, versions, status);
   add_storage_usage(backend.load, status, problems);
   status.mutable_warnings()->Add(backend.warnings.begin(), backend.warnings.end());
   status.set_is_backend_ready(services.placement.is_ready() &&

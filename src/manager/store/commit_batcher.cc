@@ -14,8 +14,6 @@ constexpr std::size_t kMaxSenderCount = 3;
 constexpr std::size_t kMaxQueuedCount = 65'536;
 // Below the timeout of a host, which has to repeat an update whose result it missed.
 constexpr Duration kMaxQueueDelay = std::chrono::milliseconds(1500);
-// Written with every node record.
-constexpr const char* kNodeVersionKey = "node-version";
 
 void add_node_version_write(Transaction& transaction) {
   if (std::ranges::any_of(transaction.mutations, [](const Transaction::Mutation& mutation) {

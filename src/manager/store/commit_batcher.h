@@ -14,6 +14,9 @@
 
 namespace twinblk {
 
+// Written with every node record.
+inline constexpr const char* kNodeVersionKey = "node-version";
+
 // Combines transactions into one whose success equals the success of each.
 class TransactionMerger {
  public:

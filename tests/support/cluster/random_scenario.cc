@@ -126,7 +126,8 @@ Status run_phases(Scenario& scenario, bool fills_cluster) {
   RETURN_IF_ERROR(scenario.verify_recovery());
   if (random.generate_bool(0.1)) {
     // The nodes' journals and records now have the history of the other faults.
-    return inject_restore_faults(scenario);
+    RETURN_IF_ERROR(inject_restore_faults(scenario));
+    return injector.check_cluster_version();
   }
   RETURN_IF_ERROR(scenario.check_volumes());
   return scenario.verify_deletion();
@@ -148,6 +149,7 @@ SeedResult run_random_scenario(std::uint64_t seed, bool has_few_drives) {
   if (fills_cluster) {
     shrink_drives(cluster);
   }
+  cluster.is_finalized = seed % 5 != 4;
   // Odd seeds are encrypted, so this covers all four combinations.
   std::optional<RandomTuning> tuning;
   if (seed / 2 % 2 == 1) {

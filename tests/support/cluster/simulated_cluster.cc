@@ -13,6 +13,7 @@
 #include "base/checksum.h"
 #include "base/synchronization.h"
 #include "host/host_shard.h"
+#include "manager/store/metadata_history.h"
 #include "manager/store/records.h"
 #include "metadata/cluster_binding.h"
 #include "metadata/incarnation.h"
@@ -43,6 +44,12 @@ template <typename Shard>
 Future<> record_rejection(SimulatedNode& node, Shard& shard) {
   std::ignore = co_await shard.wait_for_rejection();
   node.is_rejected = true;
+}
+
+Future<> write_label_release(SimulatedNode& node, EventLoop& loop, Release release) {
+  co_await loop.sleep_for(1ms);
+  node.label_release = release;
+  loop.get_cluster_version().set_release(release);
 }
 
 // The labels of one shard's drives. A wiped drive has a new id, and so loses its label. Cache
@@ -114,6 +121,18 @@ struct NodeProcess final : ExportFactory {
                        name.instance);
   }
 
+  // For a cluster that began with the previous release.
+  void load_cluster_version(SimulatedNode& node) {
+    ClusterVersion& version = loop.get_cluster_version();
+    version.set_program_release(node.installed_release);
+    version.set_release(node.label_release);
+    if (node.type != NodeType::kManager) {
+      version.set_label_writer([this, &node](Release release) {
+        label_write = write_label_release(node, loop, release);
+      });
+    }
+  }
+
   // A shard with a foreign drive has only empty ones beside it.
   SimulatedDevice& select_device(const SimulatedNode& node, std::uint32_t index,
                                  bool is_first = true) {
@@ -170,6 +189,7 @@ struct NodeProcess final : ExportFactory {
   std::vector<std::unique_ptr<stripe::StripeServer>> stripe_servers;
   std::unique_ptr<Manager> manager;
   std::vector<Future<>> rejections;
+  Future<> label_write;
   Future<> startup;
   bool is_stopping = false;
   Future<> shutdown;
@@ -183,6 +203,15 @@ SimulatedCluster::SimulatedCluster(Simulator& simulator, ClusterOptions options,
       operator_loop_(simulator, "operator", {.offset = 0s}),
       fabric_(simulator, options.network),
       metadata_server_(simulator, options.metadata) {
+  if (!options.is_finalized) {
+    operator_loop_.get_cluster_version().set_release(kPreviousRelease);
+    proto::GenerationRecord generation;
+    generation.set_format_version(to_integer(kPreviousRelease));
+    generation.set_cluster_id(simulator.get_random().generate() | 1);
+    Transaction transaction;
+    add_conditional_write(transaction, kGenerationKey, generation);
+    CHECK(metadata_server_.commit(transaction).is_ok());
+  }
   for (std::size_t index = 0; index < options.manager_count; ++index) {
     const std::string name = fmt::format("manager{}", index);
     manager_endpoints_.push_back({name, make_address(name, 0)});
@@ -224,6 +253,16 @@ Manager& SimulatedCluster::get_manager(const SimulatedNode& node) const {
 
 SimulatedProcess& SimulatedCluster::get_process(const SimulatedNode& node) const {
   return node.process->loop.get_process();
+}
+
+ClusterVersion& SimulatedCluster::get_cluster_version(const SimulatedNode& node) const {
+  return node.process->loop.get_cluster_version();
+}
+
+Release SimulatedCluster::read_cluster_release() {
+  return decode_release(
+      parse_record<proto::GenerationRecord>(metadata_server_.read_key(kGenerationKey))
+          ->format_version());
 }
 
 std::uint64_t SimulatedCluster::count_stored_bytes() const {
@@ -339,6 +378,13 @@ void SimulatedCluster::start_node(SimulatedNode& node) {
   }
   for (const std::unique_ptr<SimulatedDevice>& device : node.devices) {
     device->set_event_loop(node.process->loop);
+  }
+  if (!options_.is_finalized) {
+    node.process->load_cluster_version(node);
+    if (node.label_release > node.installed_release) {
+      node.is_rejected = true;
+      return;
+    }
   }
   node.process->startup = run_process(node);
 }
@@ -556,6 +602,7 @@ void SimulatedCluster::wipe_node(SimulatedNode& node) {
   }
   std::ranges::fill(node.journals, std::string());
   node.usage_files.clear();
+  node.label_release = kPreviousRelease;
   node.has_corrupt_device = false;
   node.damaged_blocks.clear();
 }

@@ -60,6 +60,8 @@ struct ClusterOptions {
   std::function<void(HostOptions&)> adjust_host_options;
   // With null, volumes are not encrypted.
   std::shared_ptr<SimulatedKeySource> key_source;
+  // If false, the cluster version is that of the previous release until `upgrade finalize`.
+  bool is_finalized = true;
 };
 
 struct NodeProcess;
@@ -92,6 +94,11 @@ struct SimulatedNode {
   std::uint64_t label_cluster_id = 0;            // If not zero, the labels of its devices name it.
   std::shared_ptr<RevocationStore> revocations;  // If set, a manager keeps them across its starts.
   std::size_t added_drive_count = 0;             // These change no shard count.
+  // These count only without ClusterOptions::is_finalized. A host or storage node starts the
+  // installed program. An earlier one differs only in its version, and is rejected by a later
+  // label.
+  Release installed_release = kCurrentRelease;
+  Release label_release = kPreviousRelease;
 };
 
 // Runs the production hosts, storage nodes and managers on a Simulator. Nodes are named host0,
@@ -127,6 +134,9 @@ class SimulatedCluster {
   // These require that the node is running.
   Manager& get_manager(const SimulatedNode& node) const;
   SimulatedProcess& get_process(const SimulatedNode& node) const;
+  ClusterVersion& get_cluster_version(const SimulatedNode& node) const;
+  // The cluster version in etcd.
+  Release read_cluster_release();
   // Of the units on the drives of all running storage nodes.
   std::uint64_t count_stored_bytes() const;
   // These omit decommissioned nodes.

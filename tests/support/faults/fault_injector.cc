@@ -92,6 +92,9 @@ Status FaultInjector::inject_faults(Duration duration) {
   const Duration end_time = simulator_.get_elapsed_time() + duration;
   is_injecting_ = true;
   start_data_faults();
+  if (!cluster_.get_options().is_finalized) {
+    tasks_.add_task(run_upgrade());
+  }
   if (fills_cluster_) {
     tasks_.add_task(fill_cluster());
   }

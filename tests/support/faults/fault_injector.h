@@ -26,6 +26,8 @@ class FaultInjector {
 
   // Injects faults for `duration`, then runs until all of them have ended.
   Status inject_faults(Duration duration);
+  // Fails if etcd lacks a finalization that the injector was told of.
+  Status check_cluster_version();
 
  private:
   using Fault = Future<> (FaultInjector::*)();
@@ -90,6 +92,11 @@ class FaultInjector {
   Future<> delay_destage_past_restart();
   Future<> lose_host_during_planned_restart(SimulatedNode& lost_node);
 
+  // upgrade_faults.cc
+  Future<> run_upgrade();
+  Future<> install_release(SimulatedNode& node, Release release);
+  Future<> attempt_finalization();
+
   // Faults that remove one copy of data, one at a time (destructive_faults.cc).
   Future<> run_destructive_faults();
   Future<> run_unbounded_wipes();
@@ -145,6 +152,7 @@ class FaultInjector {
   Duration max_fault_duration_;
   bool is_injecting_ = false;
   bool is_draining_host_ = false;
+  bool is_finalization_confirmed_ = false;
   // While a host's copies are lost, no other host may crash (I9).
   SimulatedNode* damaged_host_ = nullptr;
   std::size_t host_crash_count_ = 0;

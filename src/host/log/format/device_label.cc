@@ -17,11 +17,17 @@ constexpr std::uint32_t kMaxShardCount = 1024;
 // The label then fits one sector, which a crash cannot tear.
 constexpr std::size_t kMaxNodeNameSize = 255;
 
+// A label's format version is the cluster version plus one, so each earlier program refuses it.
+constexpr std::uint32_t get_label_version(Release release) { return to_integer(release) + 1U; }
+static_assert(get_label_version(kCurrentRelease) == log_internal::kMaxDeviceLabelVersion);
+// Version 1 lacks the cluster id, and is only read.
+constexpr std::uint32_t kMinWrittenVersion = get_label_version(Release::kVersion1);
+
 struct DeviceLabel {
   DeviceLabelRequest identity;
   std::uint64_t size_bytes = 0;
   std::uint64_t cluster_id = 0;
-  std::uint32_t version = log_internal::kDeviceLabelVersion;  // As read; writes use the latest.
+  std::uint32_t version = kMinWrittenVersion;
 };
 
 std::string_view get_role_name(DeviceRole role) {
@@ -53,7 +59,7 @@ Result<DeviceLayout> compute_layout(const DeviceLabel& label) {
   }
   const std::uint64_t shard_size =
       (label.size_bytes - kFirstShardOffset) / shard_count / kBlockSize * kBlockSize;
-  DeviceLayout layout{.cluster_id = label.cluster_id};
+  DeviceLayout layout{.cluster_id = label.cluster_id, .release = decode_release(label.version - 1)};
   for (std::uint64_t index = 0; index < shard_count; ++index) {
     layout.shards.push_back({kFirstShardOffset + index * shard_size, shard_size});
   }
@@ -69,9 +75,17 @@ Future<Status> write_label(Device& device, const DeviceLabel& label, std::uint64
   const log_internal::FrameHeader header{.type = log_internal::FrameType::kDeviceLabel,
                                          .format_id = label.cluster_id,
                                          .page = offset / kBlockSize,
-                                         .version = log_internal::kDeviceLabelVersion};
+                                         .version = std::max(label.version, kMinWrittenVersion)};
   return device.write(offset, {log_internal::encode_frame(header, body.get_bytes())},
                       Durability::kSynced);
+}
+
+Future<Status> write_both_copies(Device& device, const DeviceLabel& label) {
+  for (const std::uint64_t offset : kLabelOffsets) {
+    const Status status = co_await write_label(device, label, offset);
+    CO_RETURN_IF_ERROR(status);
+  }
+  co_return Status();
 }
 
 Future<Result<DeviceLabel>> read_label(Device& device, std::uint64_t offset) {
@@ -141,10 +155,8 @@ Future<Result<DeviceLayout>> label_blank_device(Device& device, DeviceLabel labe
     const Status status = co_await device.write(shard.offset, zeroes, Durability::kSynced);
     CO_RETURN_IF_ERROR(status);
   }
-  for (const std::uint64_t offset : kLabelOffsets) {
-    const Status status = co_await write_label(device, label, offset);
-    CO_RETURN_IF_ERROR(status);
-  }
+  const Status status = co_await write_both_copies(device, label);
+  CO_RETURN_IF_ERROR(status);
   co_return layout;
 }
 
@@ -183,8 +195,8 @@ Future<Result<DeviceLayout>> open_device_layout(Device& whole_device, DeviceLabe
     // take the blocks' newer checksums for corruption, and must refuse a cache device instead. A
     // storage device stays usable for it until the conversion replaces its superblocks.
     if (!copies[index].is_ok() || copies[index]->cluster_id != label.cluster_id ||
-        (request.role == DeviceRole::kCache &&
-         copies[index]->version != log_internal::kDeviceLabelVersion)) {
+        copies[index]->version < label.version ||
+        (request.role == DeviceRole::kCache && copies[index]->version < kMinWrittenVersion)) {
       const Status status = co_await write_label(whole_device, label, kLabelOffsets[index]);
       CO_RETURN_IF_ERROR(status);
     }
@@ -204,11 +216,17 @@ Future<Status> bind_device_label(Device& whole_device, std::uint64_t cluster_id)
                          cluster_id);
   }
   label->cluster_id = cluster_id;
-  for (const std::uint64_t offset : kLabelOffsets) {
-    const Status status = co_await write_label(whole_device, *label, offset);
-    CO_RETURN_IF_ERROR(status);
+  co_return co_await write_both_copies(whole_device, *label);
+}
+
+Future<Status> raise_label_release(Device& whole_device, Release release) {
+  Result<DeviceLabel> label = co_await read_label(whole_device, kLabelOffsets[0]);
+  CO_RETURN_IF_ERROR(label);
+  if (label->version >= get_label_version(release)) {
+    co_return Status();
   }
-  co_return Status();
+  label->version = get_label_version(release);
+  co_return co_await write_both_copies(whole_device, *label);
 }
 
 }  // namespace twinblk

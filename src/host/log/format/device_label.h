@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/cluster_version.h"
 #include "base/future.h"
 #include "base/status.h"
 #include "io/device/device.h"
@@ -37,6 +38,8 @@ struct DeviceLayout {
   // Indexed by shard. All have the same size, at least 1 MiB.
   std::vector<ShardExtent> shards;
   std::uint64_t cluster_id = 0;  // Zero until bind_device_label().
+  Release release =
+      Release::kVersion1;  // The cluster version. No earlier program opens the device.
 };
 
 // Reads the label, or labels a blank device (one whose first MiB is zero). Call it once, before the
@@ -51,5 +54,8 @@ Future<Result<DeviceLayout>> open_device_layout(Device& whole_device, DeviceLabe
 // Durably records in both copies of the label that the device belongs to `cluster_id`. Fails with
 // kFailedPrecondition if it belongs to another cluster. It touches no shard's extent.
 Future<Status> bind_device_label(Device& whole_device, std::uint64_t cluster_id);
+
+// The same for the cluster version, which it never lowers. Do not overlap the two.
+Future<Status> raise_label_release(Device& whole_device, Release release);
 
 }  // namespace twinblk

@@ -82,11 +82,11 @@ Result<Frame> decode_frame(std::span<const std::byte> bytes, FrameType type) {
     return make_error(ErrorCode::kCorruption, "checksum={:#010x} does not match the contents",
                       checksum);
   }
-  static_assert(kDeviceLabelVersion == kFormatVersion, "each frame type needs its own limit");
-  if (version == 0 || version > kFormatVersion) {
+  const std::uint32_t max_version =
+      type == FrameType::kDeviceLabel ? kMaxDeviceLabelVersion : kFormatVersion;
+  if (version == 0 || version > max_version) {
     return make_error(ErrorCode::kUnsupported,
-                      "format_version={} is not supported, expected 1 to {}", version,
-                      kFormatVersion);
+                      "format_version={} is not supported, expected 1 to {}", version, max_version);
   }
   return Frame{header, reader.get_remaining_bytes().first(body_size)};
 }

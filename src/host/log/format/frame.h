@@ -76,7 +76,7 @@ enum class FrameType : std::uint32_t {
 
 // Version 1 of each is read too.
 inline constexpr std::uint32_t kFormatVersion = 2;
-inline constexpr std::uint32_t kDeviceLabelVersion = 2;
+inline constexpr std::uint32_t kMaxDeviceLabelVersion = 3;
 inline constexpr std::uint64_t kFrameHeaderSize = 48;
 // The header starts with the CRC32C of its remainder and of the body.
 inline constexpr std::size_t kFrameChecksumSize = sizeof(std::uint32_t);
