@@ -92,6 +92,11 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "The paid rates in use exceed the capacity of a storage node."}
+      - alert: TwinblkUpgradeNotFinalized
+        expr: twinblk_cluster_upgrade_finalized == 0
+        for: 7d
+        labels: {severity: warning}
+        annotations: {summary: "An upgrade began a week ago and is not finalized."}
       - alert: TwinblkCertificateExpiring
         expr: twinblk_certificate_remaining_seconds < 30 * 86400
         labels: {severity: warning}

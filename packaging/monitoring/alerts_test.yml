@@ -15,6 +15,16 @@ tests:
             exp_annotations: {summary: "The node or one of its shards does not answer scrapes."}
   - interval: 1m
     input_series:
+      - {series: 'twinblk_cluster_upgrade_finalized{instance="bad"}', values: 0x10100}
+      - {series: 'twinblk_cluster_upgrade_finalized{instance="good"}', values: 1x100 0x10000}
+    alert_rule_test:
+      - alertname: TwinblkUpgradeNotFinalized
+        eval_time: 10090m
+        exp_alerts:
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations: {summary: "An upgrade began a week ago and is not finalized."}
+  - interval: 1m
+    input_series:
       - {series: 'twinblk_cluster_refused_volumes{instance="bad"}', values: 1x60}
       - {series: 'twinblk_cluster_refused_volumes{instance="good"}', values: 0x60}
     alert_rule_test:

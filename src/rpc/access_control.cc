@@ -148,7 +148,7 @@ void AccessTable::apply_versions(const proto::AccessVersionList& list) {
     raise_version(list.object_ids(index), list.versions(index));
   }
   // A manager that lags would list ended dependents again.
-  if (!list.reports_removals() || list.revision() < listed_revision_) {
+  if (list.revision() < listed_revision_) {
     return;
   }
   if (list.is_complete()) {

@@ -308,6 +308,50 @@ TEST_F(RpcTest, PeerThatClosesWithoutAResponseIsReportedWithTheUpgradeStep) {
               HasSubstr("runs another release; `twinblk upgrade status`"));
 }
 
+TEST_F(RpcTest, UnfinalizedProcessExchangesFramesWithThePreviousRelease) {
+  ClusterVersion& client = client_loop_.get_cluster_version();
+  ClusterVersion& server = server_loop_.get_cluster_version();
+  client.set_release(kPreviousRelease);
+  server.set_release(kPreviousRelease);
+  for (const bool is_client_earlier : {true, false}) {
+    client.set_program_release(is_client_earlier ? kPreviousRelease : kCurrentRelease);
+    server.set_program_release(is_client_earlier ? kCurrentRelease : kPreviousRelease);
+    EXPECT_EQ(wait_for_code(start_call("a")), ErrorCode::kOk);
+  }
+  client.set_release(kCurrentRelease);
+  EXPECT_EQ(wait_for_code(start_call("b")), ErrorCode::kUnavailable);
+  EXPECT_THAT(started_texts_, ElementsAre("a", "a"));
+}
+
+TEST_F(RpcTest, FinalizedServerRefusesOnlyAnEarlierProgram) {
+  ClusterVersion& client = client_loop_.get_cluster_version();
+  client.set_release(kPreviousRelease);
+  EXPECT_EQ(wait_for_code(start_call("a")), ErrorCode::kOk);
+  EXPECT_TRUE(client.take_refresh_request());
+  client.set_program_release(kPreviousRelease);
+  const Status refusal = simulator_.run_until_ready(start_call("b")).get_status();
+  EXPECT_EQ(refusal.get_code(), ErrorCode::kUnavailable);
+  EXPECT_THAT(std::string(refusal.get_message()), HasSubstr("runs twinblk 0.1.0, but the upgrade"));
+  EXPECT_THAT(started_texts_, ElementsAre("a"));
+}
+
+TEST_F(RpcTest, FrameOfALaterClusterVersionWaitsForTheReceiversLabels) {
+  for (EventLoop* loop : {&server_loop_, &client_loop_}) {
+    started_texts_.clear();
+    ClusterVersion& version = loop->get_cluster_version();
+    version.set_release(kPreviousRelease);
+    version.set_label_writer([](Release) {});
+    EXPECT_EQ(wait_for_code(start_call("unconfirmed", 10s)), ErrorCode::kUnavailable);
+    Future<TextResult> call = start_call("confirmed");
+    simulator_.run_for(500ms);
+    EXPECT_FALSE(call.is_ready());
+    EXPECT_EQ(started_texts_.empty(), loop == &server_loop_);
+    EXPECT_TRUE(version.take_refresh_request());
+    version.set_release(kCurrentRelease);
+    EXPECT_EQ(wait_for_code(std::move(call)), ErrorCode::kOk);
+  }
+}
+
 TEST_F(RpcTest, UnparsableBodyGetsAnErrorResponse) {
   const Result<rpc::Frame> response = exchange_modified_frame([](auto& header, auto body) {
     std::ranges::fill(body, std::byte{0xff});

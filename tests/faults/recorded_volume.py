@@ -23,7 +23,10 @@ PROGRESS_REQUEST_COUNT = 300
 
 
 class Recorder:
-    """One `nbd_history record` process, with its files in `directory`."""
+    """One `nbd_history record` process, with its files in `directory`.
+
+    `uri` is an NBD URI, or the path of a vhost-user socket.
+    """
 
     def __init__(
         self, directory: Path, volume_name: str, host: str, uri: str, *options: object
@@ -34,9 +37,9 @@ class Recorder:
         command = [
             # The timeout ends the recorder if the test process is killed.
             "timeout", "--foreground", CLUSTER_LIFETIME_SECONDS, HISTORY_BINARY, "record",
-            "--uri", uri, "--volume", volume_name, "--host", host,
-            "--output", directory / f"{name}.history", "--seed", zlib.crc32(name.encode()),
-            *options,
+            "--uri" if "://" in uri else "--vhost-user-socket", uri, "--volume", volume_name,
+            "--host", host, "--output", directory / f"{name}.history",
+            "--seed", zlib.crc32(name.encode()), *options,
         ]
         with self._progress_path.open("w") as output:
             self._process = subprocess.Popen([str(word) for word in command], stdout=output)

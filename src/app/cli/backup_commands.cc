@@ -71,10 +71,6 @@ Result<bool> register_repository(TransferSession& session, const backup::ObjectS
   }
   request.set_is_dry_run(is_dry_run);
   const auto response = session.call_manager<admin::v1::RegisterRepositoryResponse>(request);
-  // A scheduled backup runs the new program before the managers of release 4020294 have restarted.
-  if (response.get_status().get_code() == ErrorCode::kUnsupported) {
-    return false;
-  }
   RETURN_IF_ERROR(response);
   return response->was_registered();
 }

@@ -120,7 +120,6 @@ bool query_export_end(AdminClient& client, const MappingOptions& options) {
       name.starts_with(options.name + "@")) {
     ListSnapshotsRequest request;
     request.set_export_name(name);
-    request.set_page_size(1);  // An earlier release's manager lists snapshots instead.
     const auto response = client.call<ListSnapshotsResponse>(request, kQueryTimeout);
     // The file name of a snapshot's socket does not depend on its directory.
     return response.is_ok() && response->has_exports() &&
@@ -137,24 +136,18 @@ bool query_export_end(AdminClient& client, const MappingOptions& options) {
 // The generation and the revision. Only a rollback of etcd lowers it.
 using MetadataVersion = std::pair<std::uint64_t, std::int64_t>;
 
-// Returns nothing for a manager of an earlier release.
-Result<std::optional<MetadataVersion>> fetch_metadata_version(const Invocation& invocation,
-                                                              Duration timeout) {
+Result<MetadataVersion> fetch_metadata_version(const Invocation& invocation, Duration timeout) {
   Result<AdminClient> client = connect_to_cluster(invocation);
   RETURN_IF_ERROR(client);
   const auto binding = client->call<CommandBinding>(BindCommandRequest(), timeout);
-  if (binding.is_ok() ? binding->revision() == 0
-                      : binding.get_status().get_code() == ErrorCode::kUnsupported) {
-    return std::optional<MetadataVersion>();
-  }
   RETURN_IF_ERROR(binding);
-  return std::optional(MetadataVersion(binding->metadata_generation(), binding->revision()));
+  return MetadataVersion(binding->metadata_generation(), binding->revision());
 }
 
 // A manager answers from an etcd that has lost the export until it detects the rollback.
 bool may_be_rolled_back(const Invocation& invocation, MetadataVersion initial_version) {
   const auto version = fetch_metadata_version(invocation, kQueryTimeout);
-  return !version.is_ok() || version->value_or(initial_version) < initial_version;
+  return !version.is_ok() || *version < initial_version;
 }
 
 Result<VolumeMapping> lock_mapping(const Invocation& invocation, const MappingOptions& options) {
@@ -226,8 +219,7 @@ Status serve_file(const Invocation& invocation, const MappingOptions& options) {
     // A mapping outlives certificates, so each query loads them again.
     Result<AdminClient> client = connect_to_cluster(invocation);
     return client.is_ok() && query_export_end(*client, options) &&
-           !(initial_version.is_ok() && *initial_version &&
-             may_be_rolled_back(invocation, **initial_version));
+           !(initial_version.is_ok() && may_be_rolled_back(invocation, *initial_version));
   });
   return serve_export_file(export_client, options.file_path);
 }

@@ -196,10 +196,6 @@ Future<Result<DeletedVolumes::Listing>> DeletedVolumes::fetch_ranges(DriveId dri
   const Result<Message<proto::ListDeletedVolumesResponse>> response =
       co_await context_.rpc_client.call<proto::ListDeletedVolumesResponse>(endpoint, request,
                                                                            options);
-  // A server without the method has its tombstones in slots.
-  if (response.get_status().get_code() == ErrorCode::kUnsupported) {
-    co_return Listing();
-  }
   CO_RETURN_IF_ERROR(response);
   Listing listing{decode_ranges(response->body.ranges()), response->body.has_more(),
                   decode_ranges(response->body.recent_ranges())};

@@ -8,14 +8,6 @@ namespace {
 
 constexpr Duration kCallTimeout = std::chrono::seconds(1);
 
-template <typename Response, typename Request>
-Future<Result<Response>> call_manager(ServerContext& context, const Request& request) {
-  return context.manager_client != nullptr
-             ? context.manager_client->call<Response>(request, kCallTimeout)
-             : Future<Result<Response>>::make_ready(
-                   Status(ErrorCode::kUnsupported, "the server has no managers"));
-}
-
 }  // namespace
 
 void encode_range(DeletedRange range, proto::DeletedVolumeRange& message) {
@@ -33,27 +25,26 @@ std::vector<DeletedRange> decode_ranges(const DeletedRangeMessages& messages) {
 
 Future<std::vector<DeletedRange>> confirm_deletions(ServerContext& context,
                                                     std::vector<DeletedRange> ranges) {
-  if (ranges.empty()) {
+  if (ranges.empty() || context.manager_client == nullptr) {
     co_return ranges;
   }
   proto::ConfirmDeletionsRequest request;
   for (const DeletedRange range : ranges) {
     encode_range(range, *request.add_ranges());
   }
-  const auto response = co_await call_manager<proto::ConfirmDeletionsResponse>(context, request);
-  if (response.get_status().get_code() == ErrorCode::kUnsupported) {
-    co_return ranges;
-  }
+  const auto response =
+      co_await context.manager_client->call<proto::ConfirmDeletionsResponse>(request, kCallTimeout);
   co_return response.is_ok() ? decode_ranges(response->ranges()) : std::vector<DeletedRange>();
 }
 
 Future<Result<GroupId>> fetch_root_group_id(ServerContext& context, VolumeId volume_id) {
-  proto::GetRootGroupRequest request;
-  request.set_volume_id(to_integer(volume_id));
-  const auto response = co_await call_manager<proto::GetRootGroupResponse>(context, request);
-  if (response.get_status().get_code() == ErrorCode::kUnsupported) {
+  if (context.manager_client == nullptr) {
     co_return GroupId{};
   }
+  proto::GetRootGroupRequest request;
+  request.set_volume_id(to_integer(volume_id));
+  const auto response =
+      co_await context.manager_client->call<proto::GetRootGroupResponse>(request, kCallTimeout);
   CO_RETURN_IF_ERROR(response);
   co_return GroupId{response->root_group_id()};
 }

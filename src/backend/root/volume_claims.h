@@ -1,7 +1,7 @@
 #pragma once
 
 // Another storage server's claim about a volume deletes nothing unless a manager confirms it (B7).
-// A manager of an earlier release confirms every claim.
+// In a test of one service, which has no managers, every claim counts.
 
 #include <cstdint>
 #include <vector>

@@ -141,8 +141,7 @@ Future<Result<api::Volume>> try_encrypt_volume(Operation& operation,
                          health.problem);
   }
   const proto::VolumeReport& report = health.holder_report;
-  // Only a host with the key has a count, which is all that one of release 4020294 reports.
-  if (!report.is_encrypting_writes() && !report.has_plaintext_bytes()) {
+  if (!report.is_encrypting_writes()) {
     co_return make_error(ErrorCode::kTimeout, "host {} does not have the key of volume {} yet",
                          record.attachment().host(), record.name());
   }

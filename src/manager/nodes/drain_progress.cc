@@ -64,17 +64,6 @@ bool has_other_mirror(const MetadataCache& cache, const FleetSurvey& survey,
          });
 }
 
-// True if the lease holder answers, and runs a release that keeps a draining witness.
-bool keeps_draining_witness(const MetadataCache& cache, const FleetSurvey& survey,
-                            const proto::VolumeRecord& volume) {
-  const proto::NodeRecord* holder = cache.find_node(volume.lease().host());
-  const auto report = holder != nullptr
-                          ? survey.find({holder->name(), get_shard_index(*holder, volume)})
-                          : survey.end();
-  return report != survey.end() && report->second.is_ok() &&
-         !report->second->replaces_draining_witnesses();
-}
-
 std::string describe_wait(const MetadataCache& cache, const FleetSurvey& survey,
                           const proto::VolumeRecord& volume, const VolumeHealth& health,
                           const std::string& host) {
@@ -188,11 +177,8 @@ Future<Result<DrainProgress>> measure_host_drain(AdminServices& services, std::s
     } else {
       waits.push_back(describe_wait(cache, survey, volume, health, host));
     }
-    if (find_witnessed_fragment(volume, host) != nullptr &&
-        (health.is_refused || keeps_draining_witness(cache, survey, volume))) {
-      // No recovery needs the witness while the holder serves.
-      const bool needs_answer = health.is_refused || !health.holder_report.is_serving();
-      witness_releases.push_back(release_witness(context, volume, host, needs_answer));
+    if (find_witnessed_fragment(volume, host) != nullptr && health.is_refused) {
+      witness_releases.push_back(release_witness(context, volume, host));
     }
   }
   // The next measurement shows their results.

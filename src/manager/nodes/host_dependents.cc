@@ -32,7 +32,7 @@ const proto::Fragment* find_witnessed_fragment(const proto::VolumeRecord& volume
 }
 
 Future<Status> release_witness(ManagerContext& context, proto::VolumeRecord volume,
-                               std::string host, bool needs_answer) {
+                               std::string host) {
   constexpr Duration kInspectionTimeout = std::chrono::seconds(1);
   const proto::NodeRecord* node = context.cache.find_node(host);
   if (node == nullptr) {
@@ -42,18 +42,15 @@ Future<Status> release_witness(ManagerContext& context, proto::VolumeRecord volu
   request.set_volume_id(volume.id());
   request.set_shard_key(volume.shard_key());
   const Endpoint endpoint = get_volume_endpoint(*node, volume);
-  Result<proto::CopyReport> response =
+  const Result<proto::CopyReport> response =
       co_await context.call_shard<proto::CopyReport>(endpoint, request, kInspectionTimeout);
+  CO_RETURN_IF_ERROR(response);
   proto::Fragment& open = *volume.mutable_fragments()->rbegin();
-  if (response.is_ok() && !is_witness_device(open, response->device_generation())) {
-    response = make_error(ErrorCode::kFailedPrecondition, "witness {} has another device", host);
+  if (!is_witness_device(open, response->device_generation())) {
+    co_return make_error(ErrorCode::kFailedPrecondition, "witness {} has another device", host);
   }
-  if (response.is_ok()) {
-    const CopyReport report{.body = *response};
-    open.set_witnessed_sequence(to_integer(report.get_committed_sequence(Epoch{open.epoch()})));
-  } else if (needs_answer) {
-    co_return response.get_status();
-  }
+  const CopyReport report{.body = *response};
+  open.set_witnessed_sequence(to_integer(report.get_committed_sequence(Epoch{open.epoch()})));
   open.mutable_copies()->rbegin()->clear_witness_host();
   const Result<proto::VolumeRecord> stored =
       co_await context.records.write_record(make_volume_key(volume.id()), volume);

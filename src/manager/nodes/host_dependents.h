@@ -14,10 +14,9 @@ const proto::Fragment* find_witnessed_fragment(const proto::VolumeRecord& volume
                                                const std::string& host);
 
 // Moves what the witness `host` knows into the record of `volume`, and ends its role. It is for a
-// volume whose lease holder does not open another fragment. If `needs_answer`, it fails unless
-// `host` answers, which one of release 4020294 never does.
+// volume whose lease holder does not open another fragment. It fails unless `host` answers.
 Future<Status> release_witness(ManagerContext& context, proto::VolumeRecord volume,
-                               std::string host, bool needs_answer);
+                               std::string host);
 
 // Describes each attached snapshot of `host`, and each unreadable record that may name it. Only an
 // operator ends these.

@@ -1,9 +1,7 @@
 #include <set>
 
 #include "manager/test_fixture.h"
-#include "proto/mirror.pb.h"
 #include "proto/root_lease.pb.h"
-#include "support/cluster/simulated_key_source.h"
 
 namespace twinblk {
 namespace {
@@ -213,57 +211,10 @@ TEST_F(VolumeCommandsTest, ManagerWithoutStoreGivesUpSoThatClientFailsOver) {
   EXPECT_THAT(error.get_message(), HasSubstr("etcd"));
 }
 
-// A host of release 4020294 does not report is_encrypting_writes.
-TEST_F(VolumeCommandsTest, EncryptionEndsOnAHostThatReportsOnlyItsPlaintext) {
-  first_manager->manager.reset();
-  first_manager->manager =
-      *start_manager(first_manager->loop, first_manager->network, first_manager->store,
-                     {.node_name = "manager0",
-                      .listen_address = "manager0",
-                      .has_metadata_replicas = false,
-                      .master_key_source = std::make_shared<SimulatedKeySource>()});
-  create_served_volume("a");
-  hosts[0]->report.mutable_volumes(0)->set_plaintext_bytes(0);
-  EXPECT_EQ(get_code(run_command(&Manager::encrypt_volume, "a")), ErrorCode::kOk);
-}
-
 TEST_F(VolumeCommandsTest, OnlyManagerIsNotDrained) {
   simulator.run_for(seconds(1));
   EXPECT_THAT(run_command(&Manager::drain_node, "manager0").get_status().get_message(),
               HasSubstr("no manager remains"));
-}
-
-// A FakeHost, like one of release 4020294, does not replace a draining witness.
-class KeptWitnessTest : public VolumeCommandsTest {
- protected:
-  void SetUp() override {
-    VolumeCommandsTest::SetUp();
-    const std::uint64_t volume_id = create_served_volume("a");
-    proto::UpdateLeaseRequest request = make_lease_update(0, volume_id);
-    request.mutable_reconfigure()->set_expected_epoch(read_record(volume_id).epoch());
-    *request.mutable_reconfigure()->add_copies() = hosts[0]->get_copy();
-    proto::Copy& mirror = *request.mutable_reconfigure()->add_copies() = hosts[1]->get_copy();
-    mirror.set_witness_host("host2");
-    ASSERT_EQ(get_code(call_manager<proto::VolumeView>(0, request)), ErrorCode::kOk);
-  }
-};
-
-TEST_F(KeptWitnessTest, DrainReleasesAWitnessThatItsLeaseHolderKeeps) {
-  hosts[2]->add_method<proto::InspectCopyRequest, proto::CopyReport>(
-      [](auto&) { return proto::CopyReport(); });
-  EXPECT_EQ(get_code(run_command(&Manager::drain_node, "host2")), ErrorCode::kOk);
-}
-
-// A host of release 4020294 accepts no InspectCopyRequest from a manager.
-TEST_F(KeptWitnessTest, DrainReleasesAnUnreadableWitnessOnlyWhileTheHolderServes) {
-  hosts[2]->add_method<proto::InspectCopyRequest, proto::CopyReport>(
-      [](auto&) -> Result<proto::CopyReport> {
-        return Status(ErrorCode::kPermissionDenied, "role=manager");
-      });
-  hosts[0]->report.mutable_volumes(0)->set_is_serving(false);
-  EXPECT_EQ(get_code(run_command(&Manager::drain_node, "host2")), ErrorCode::kTimeout);
-  hosts[0]->report.mutable_volumes(0)->set_is_serving(true);
-  EXPECT_EQ(get_code(run_command(&Manager::drain_node, "host2")), ErrorCode::kOk);
 }
 
 }  // namespace

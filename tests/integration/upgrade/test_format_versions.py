@@ -83,7 +83,7 @@ def test_other_versions_are_refused_and_kept(
         wait_until(lambda: find_file(name, pattern).stat().st_size, f"{name} has written {pattern}")
         stop_node(name)
         path = find_file(name, pattern)
-        unsupported_version = {"label": 3, "log": 3}.get(format_name, 2)
+        unsupported_version = {"label": 4, "log": 3}.get(format_name, 2)
         write_version(path, format_name, unsupported_version)
         digest = compute_digest(path)
         if format_name == "log":
@@ -102,7 +102,7 @@ def test_other_versions_are_refused_and_kept(
             ).stderr
             assert f"version={unsupported_version}" in error and "expected 1" in error, format_name
         assert compute_digest(path) == digest, format_name
-        write_version(path, format_name, 2 if format_name == "log" else 1)
+        write_version(path, format_name, {"label": 3, "log": 2}.get(format_name, 1))
         cluster.start_node(name)
         cluster.wait_until_healthy()
 

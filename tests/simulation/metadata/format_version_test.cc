@@ -89,7 +89,7 @@ TEST_F(FormatVersionTest, RpcFrameClosesTheConnectionAndIsLogged) {
   simulator->run_for(1s);
   spdlog::set_default_logger(previous_logger);
   EXPECT_TRUE((*stream)->is_peer_closed());
-  EXPECT_THAT(log.str(), HasSubstr("peer=observer: RPC frame has version=1, expected 3"));
+  EXPECT_THAT(log.str(), HasSubstr("peer=observer: RPC frame has version=1, expected 3 to 4"));
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include <sys/socket.h>
 
+#include "host/frontend/vhost_user/frontend_connection.h"
 #include "host/frontend/vhost_user/test_fixture.h"
 
 namespace twinblk::vhost_user {
@@ -30,6 +31,14 @@ TEST_F(ConnectionFailureTest, MessageWithoutADescriptorDoesNotGetTheNextOne) {
   take_event(get_ring().get_call_descriptor());
   EXPECT_EQ(execute_request(VIRTIO_BLK_T_IN), VIRTIO_BLK_S_OK);
   EXPECT_TRUE(take_event(get_ring().get_call_descriptor()));
+}
+
+TEST_F(ConnectionFailureTest, StateFileOfALaterLayoutIsRefused) {
+  Settings settings = FrontendConnection::create(client.get_socket(), "export")->get_settings();
+  EXPECT_TRUE(FrontendConnection::restore(settings).is_ok());
+  ASSERT_EQ(ftruncate(settings[{kStateSetting}].descriptor->get(), sizeof(ConnectionState) + 8), 0);
+  EXPECT_THAT(std::string(FrontendConnection::restore(settings).get_status().get_message()),
+              HasSubstr("file_bytes=216, expected 208"));
 }
 
 TEST_F(ConnectionFailureTest, MessageThatLacksItsDescriptorDoesNotBorrowTheNextOne) {

@@ -83,6 +83,14 @@ Result<FrontendConnection> FrontendConnection::restore(Settings settings) {
   if (!settings[{kSocketSetting}].descriptor || seals < 0 || (seals & F_SEAL_SHRINK) == 0) {
     return Status(ErrorCode::kInvalidArgument, "the settings lack a socket or a sealed state file");
   }
+  const Result<MemoryFileSize> size = read_memory_file_size(file->get());
+  RETURN_IF_ERROR(size);
+  if (const auto [file_bytes, page_bytes] = *size; file_bytes != sizeof(ConnectionState)) {
+    return make_error(
+        ErrorCode::kUnsupported,
+        "the state file has file_bytes={}, expected {}; a later release has written it", file_bytes,
+        sizeof(ConnectionState));
+  }
   const auto memory = SharedMapping::map_file(file->get(), {sizeof(ConnectionState)});
   RETURN_IF_ERROR(memory);
   FrontendConnection connection;

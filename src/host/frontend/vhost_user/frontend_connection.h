@@ -50,7 +50,9 @@ struct ConnectionState {
   }
 };
 
-static_assert(sizeof(ConnectionState) == 208, "the state file of an earlier release has this size");
+// The state file's size is its version. Another layout needs another size, and is only for the
+// connections that begin once the cluster version allows it. Guests keep this one for years.
+static_assert(sizeof(ConnectionState) == 208);
 
 struct Reply {
   std::string payload;

@@ -49,11 +49,11 @@ TEST_F(DeviceLabelTest, OtherNodeOrRoleIsRefused) {
 
 TEST_F(DeviceLabelTest, OtherFormatVersionIsRefused) {
   Buffer page = encode_frame({FrameType::kDeviceLabel}, {});
-  page.get_mutable_bytes()[8] = std::byte{3};
+  page.get_mutable_bytes()[8] = std::byte{4};
   const std::uint32_t checksum = compute_crc32c(page.get_bytes().subspan(4, kFrameHeaderSize - 4));
   std::memcpy(page.get_mutable_bytes().data(), &checksum, sizeof(checksum));
   write_pages(0, page);
-  expect_refusal(ErrorCode::kUnsupported, "format_version=3");
+  expect_refusal(ErrorCode::kUnsupported, "format_version=4");
 }
 
 TEST_F(DeviceLabelTest, LabelOfVersion1OpensAndIsRewrittenAsVersion2) {
@@ -86,6 +86,22 @@ TEST_F(DeviceLabelTest, ClusterIdIsInBothCopiesAndIsNeverReplaced) {
     const Result<DeviceLayout> layout = open_layout();
     EXPECT_EQ(layout->cluster_id, 7U);
     EXPECT_EQ(layout->shards, shards);
+  }
+}
+
+TEST_F(DeviceLabelTest, ClusterVersionIsTheFormatVersionOfBothCopiesAndIsNeverLowered) {
+  EXPECT_EQ(open_layout()->release, Release::kVersion1);
+  const Buffer earlier_copy = device.get_contents(15 * kBlockSize, kBlockSize);
+  ASSERT_TRUE(is_ok(simulator.run_until_ready(raise_label_release(device, Release::kVersion2))));
+  ASSERT_TRUE(is_ok(simulator.run_until_ready(raise_label_release(device, Release::kVersion1))));
+  ASSERT_TRUE(is_ok(simulator.run_until_ready(bind_device_label(device, 0))));
+  // As after a crash between the two writes.
+  write_pages(15, earlier_copy);
+  EXPECT_EQ(open_layout()->release, Release::kVersion2);
+  corrupt_page(0);
+  EXPECT_EQ(open_layout()->release, Release::kVersion2);
+  for (const std::uint64_t page : {0UL, 15UL}) {
+    EXPECT_EQ(device.get_contents(page * kBlockSize, kBlockSize).get_bytes()[8], std::byte{3});
   }
 }
 
