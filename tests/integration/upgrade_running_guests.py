@@ -21,7 +21,7 @@ from local_cluster import GIB, LocalCluster, wait_until
 from migrating_guest import MigratingGuest
 from upgraded_cluster import NodeProcesses, is_converted, remove_obsolete_settings
 
-# docs/guide/operations.md#upgrade gives the reason for this order.
+# docs/guide/upgrades.md gives the reason for this order.
 DOCUMENTED_STEPS = [
     "restart:etcd", "stop:manager", "restart:storage", "restart:host", "start:manager",
 ]

@@ -54,7 +54,13 @@ def test_volumes_snapshots_keys_and_backups_open_whole(upgraded: UpgradedCluster
     for name, node in cluster.get_nodes().items():
         config_path = cluster.directory / name / RELEASED_CONFIG_NAME
         cluster.run(node["role"], "--config", config_path, "--check")
+    assert not cluster.run_json("upgrade", "status")["is_finalized"]
     verify_volumes(upgraded)
+    assert cluster.run_json("upgrade", "finalize")["is_finalized"]
+    upgraded.write_volumes("finalized")
+    upgraded.destage_volumes()
+    upgraded.crash_and_restart()
+    upgraded.verify_contents()
     key_id = cluster.run_json("key", "generate", cluster.directory / MASTER_KEY_NAME)["id"]
     cluster.run("key", "rotate", key_id)
     verify_snapshots(upgraded)
@@ -81,6 +87,7 @@ def test_metadata_backup_restores_current_records(upgraded: UpgradedCluster) -> 
     cluster.run("cluster", "up", cluster.directory)
     result = cluster.run_json("metadata", "restore", cluster.directory / BACKUP_NAME)
     assert result["refused_volumes"] == []
+    assert cluster.run_json("upgrade", "status")["cluster_version"] == "0.1.0"
     verify_volumes(upgraded)
     verify_snapshots(upgraded)
 
