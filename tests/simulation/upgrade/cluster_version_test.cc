@@ -1,4 +1,4 @@
-// I28: the cluster version rises only when every node is upgraded, and never falls.
+// I30: the cluster version rises only when every node is upgraded, and never falls.
 
 #include "base/probe.h"
 #include "support/cluster/restore_fixture.h"
