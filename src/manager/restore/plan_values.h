@@ -44,8 +44,7 @@ std::vector<Record> list_records(const PlanValues& values, std::string_view pref
 
 template <typename Record>
 void store_record(PlanValues& values, const std::string& key, Record record) {
-  record.clear_revision();
-  record.set_format_version(kRecordFormatVersion);
+  set_stored_fields(record);
   values[key] = record.SerializeAsString();
 }
 

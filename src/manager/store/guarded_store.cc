@@ -487,6 +487,7 @@ Future<Status> GuardedStore::verify_store() {
     Transaction transaction;
     if (history->generation.revision() == 0) {
       history->generation.set_cluster_id(loop_.generate_random() | 1);
+      history->generation.set_format_version(to_integer(kCurrentRelease));
       add_conditional_write(transaction, kGenerationKey, history->generation);
     } else {
       transaction.comparisons.push_back({kGenerationKey, history->generation.revision()});
@@ -596,6 +597,12 @@ Status GuardedStore::apply_entries(KeyValueList list) {
     RETURN_IF_ERROR(history);
     history_ = *std::move(history);
     term_time_ = loop_.get_time();
+  }
+  // An etcd without a placement map may have been emptied, and then has a new cluster's version.
+  ClusterVersion& version = loop_.get_cluster_version();
+  if (const Release release = decode_release(history_.generation.format_version());
+      release != version.get_release() && check_state().is_ok() && has_placement_map(replica_)) {
+    version.set_release(release);
   }
   return {};
 }

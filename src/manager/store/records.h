@@ -2,11 +2,13 @@
 
 // The keys and the encoding of the managers' records; see docs/reference/formats/metadata.md.
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <string>
 #include <string_view>
 
+#include "base/cluster_version.h"
 #include "base/status.h"
 #include "io/net/network.h"
 #include "metadata/lease/root_lease_transitions.h"
@@ -14,6 +16,7 @@
 #include "metadata/record_keys.h"
 #include "proto/manager.pb.h"
 #include "proto/metadata.pb.h"
+#include "proto/restore.pb.h"
 
 namespace twinblk {
 
@@ -61,6 +64,20 @@ void resolve_own_revision(Record& record, Revision revision) {
   }
 }
 
+// The format version of the generation record is the cluster version.
+template <typename Record>
+inline constexpr std::uint32_t kMaxFormatVersion =
+    std::is_same_v<Record, proto::GenerationRecord> ? to_integer(kCurrentRelease)
+                                                    : kRecordFormatVersion;
+
+// Prepares a record to be stored.
+template <typename Record>
+void set_stored_fields(Record& record) {
+  record.clear_revision();
+  record.set_format_version(
+      std::clamp(record.format_version(), kRecordFormatVersion, kMaxFormatVersion<Record>));
+}
+
 // A missing key gives an empty record with revision zero.
 template <typename Record>
 Result<Record> parse_record(const KeyValue& entry) {
@@ -73,11 +90,11 @@ Result<Record> parse_record(const KeyValue& entry) {
     is_valid = is_valid && !record.shards().empty();
   }
   // Another version may have changed the other fields, so this comes first.
-  if (record.format_version() != 0 && record.format_version() != kRecordFormatVersion) {
+  if (record.format_version() > kMaxFormatVersion<Record>) {
     return make_error(ErrorCode::kCorruption,
                       "etcd key={} has format_version={}, expected {}; run the version of twinblk "
                       "that wrote it",
-                      entry.key, record.format_version(), kRecordFormatVersion);
+                      entry.key, record.format_version(), kMaxFormatVersion<Record>);
   }
   if (!is_valid || record.format_version() == 0) {
     return make_error(ErrorCode::kCorruption,
@@ -93,8 +110,7 @@ Result<Record> parse_record(const KeyValue& entry) {
 template <typename Record>
 void add_conditional_write(Transaction& transaction, const std::string& key, Record record) {
   transaction.comparisons.push_back({key, record.revision()});
-  record.clear_revision();
-  record.set_format_version(kRecordFormatVersion);
+  set_stored_fields(record);
   transaction.mutations.push_back({key, record.SerializeAsString()});
 }
 

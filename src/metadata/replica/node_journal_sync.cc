@@ -216,6 +216,7 @@ proto::RestoreReportRequest NodeJournal::make_report() const {
     *report.mutable_position()->mutable_device() = position.device();
   }
   report.set_shard_index(shard_index_);
+  report.set_cluster_release(to_integer(loop_.get_cluster_version().get_release()));
   report.set_incarnation(is_registered_ ? incarnation_ : 0);
   for (const auto& [restore_id, contents] : former_contents_) {
     (*report.mutable_former_reports())[restore_id] = contents.report;
