@@ -68,10 +68,8 @@ Result<RestoreMetadataResponse> call_bound_restore(const Invocation& invocation,
   BindCommandRequest binding_request;
   binding_request.set_is_restore(true);
   const auto binding = client->call<CommandBinding>(binding_request, invocation.timeout);
-  if (binding.get_status().get_code() != ErrorCode::kUnsupported) {
-    RETURN_IF_ERROR(binding);
-    request.set_bound_generation(binding->metadata_generation());
-  }
+  RETURN_IF_ERROR(binding);
+  request.set_bound_generation(binding->metadata_generation());
   return client->call<RestoreMetadataResponse>(request, deadline - Clock::now());
 }
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <chrono>
 #include <optional>
+#include <set>
 #include <thread>
 
 #include "manager/api/error_codes.h"
@@ -142,11 +143,8 @@ Status AdminClient::call_bound_method(const admin::v1::BindCommandRequest& names
   while (true) {
     admin::v1::CommandBinding binding;
     Status status = call_available_manager(names, binding, deadline - Clock::now());
-    // During a rolling upgrade, a manager may lack the method.
-    if (status.get_code() != ErrorCode::kUnsupported) {
-      RETURN_IF_ERROR(status);
-      request.GetReflection()->MutableMessage(&request, field)->CopyFrom(binding);
-    }
+    RETURN_IF_ERROR(status);
+    request.GetReflection()->MutableMessage(&request, field)->CopyFrom(binding);
     const std::uint64_t abandoned_call_count = state_->abandoned_call_count;
     status = call_available_manager(request, response, deadline - Clock::now());
     const bool has_abandoned_call = state_->abandoned_call_count != abandoned_call_count;
@@ -204,6 +202,7 @@ Status AdminClient::call_available_manager(const Message& request, Message& resp
   const Clock::time_point start_time = Clock::now();
   std::chrono::milliseconds silence_timeout = kInitialSilenceTimeout;
   std::size_t silence_count = 0;
+  std::set<std::size_t> earlier_managers;  // The indexes of those that lack the method.
   while (true) {
     const Endpoint& manager = state.managers[state.current_index];
     if (state.channel == nullptr) {
@@ -221,11 +220,20 @@ Status AdminClient::call_available_manager(const Message& request, Message& resp
                                               : get_connection_error(state.channel);
     Status status =
         decode_admin_status(outcome).value_or(convert_transport_status(outcome, manager));
-    if (status.get_code() != ErrorCode::kUnavailable) {
+    // During an upgrade, another manager may have the method already.
+    if (outcome.error_code() == grpc::StatusCode::UNIMPLEMENTED && !decode_admin_status(outcome)) {
+      earlier_managers.insert(state.current_index);
+      if (earlier_managers.size() == state.managers.size()) {
+        return make_error(ErrorCode::kUnsupported,
+                          "the managers run an earlier release, which lacks this command; upgrade "
+                          "them first");
+      }
+    } else if (status.get_code() != ErrorCode::kUnavailable) {
       return status;
+    } else if (is_connected) {
+      ++state.abandoned_call_count;
     }
 
-    state.abandoned_call_count += is_connected ? 1 : 0;
     state.channel.reset();
     state.current_index = (state.current_index + 1) % state.managers.size();
     const Clock::time_point now = Clock::now();

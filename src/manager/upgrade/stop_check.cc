@@ -4,6 +4,7 @@
 #include <functional>
 #include <iterator>
 
+#include "manager/conversion/converter.h"
 #include "manager/restore/metadata_completeness.h"
 #include "manager/upgrade/backend_stop_check.h"
 #include "manager/upgrade/log_stop_check.h"
@@ -134,6 +135,12 @@ Future<Result<admin::v1::ListStopBlockersResponse>> try_list_stop_blockers(
   if (const Status completeness = require_complete_metadata(context); !completeness.is_ok()) {
     blockers.emplace_back(completeness.get_message());
   }
+  for (const std::string& name : *names) {
+    if (context.converter->needs_node(name)) {
+      blockers.push_back(fmt::format(
+          "reads may need the chunks on {} until the conversion to stripes ends", name));
+    }
+  }
   std::vector<Future<Result<Blockers>>> checks;
   // It takes longest, so the others follow it, and their evidence is as recent as its own.
   if (includes_role(context.cache, *names, proto::NODE_ROLE_STORAGE)) {
@@ -152,7 +159,7 @@ Future<Result<admin::v1::ListStopBlockersResponse>> try_list_stop_blockers(
   }
   if (const std::size_t count = blockers.size(); count > kMaxListedBlockerCount) {
     blockers.resize(kMaxListedBlockerCount);
-    blockers.push_back(fmt::format("{} more volumes", count - kMaxListedBlockerCount));
+    blockers.push_back(fmt::format("{} more", count - kMaxListedBlockerCount));
   }
   admin::v1::ListStopBlockersResponse response;
   response.mutable_node_names()->Add(names->begin(), names->end());
