@@ -2,12 +2,10 @@
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
-#include <linux/fs.h>
 #include <linux/loop.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 
-#include <array>
 #include <fstream>
 
 #include "io/device/file_device.h"
@@ -43,16 +41,15 @@ class BlockDeviceTest : public LoopTest {
     }
   }
 
-  // Since Linux 6.10, the driver withdraws the command once tmpfs has refused FALLOC_FL_ZERO_RANGE.
-  bool disable_write_zeroes() const {
-    std::array<std::uint64_t, 2> range{0, kBlockSize};
-    ioctl(block_device.get(), BLKZEROOUT, range.data());
-    std::uint64_t limit_bytes = 1;
-    for (int count = 0; count < 100 && limit_bytes != 0; ++count) {
-      usleep(10'000);
-      std::ifstream("/sys/block/" + name + "/queue/write_zeroes_max_bytes") >> limit_bytes;
+  // The kernel counts Write Zeroes as a write.
+  std::uint64_t get_discarded_bytes() const {
+    constexpr int kDiscardSectorsField = 14;
+    std::ifstream statistics("/sys/block/" + name + "/stat");
+    std::uint64_t sector_count = 0;
+    for (int field = 0; field < kDiscardSectorsField; ++field) {
+      statistics >> sector_count;
     }
-    return limit_bytes == 0;
+    return sector_count * 512;
   }
 
   std::uint64_t get_allocated_bytes() const {
@@ -66,20 +63,19 @@ class BlockDeviceTest : public LoopTest {
   std::string name;
 };
 
-TEST_F(BlockDeviceTest, DeviceWithoutWriteZeroesDiscardsExactlyTheRange) {
-  if (!disable_write_zeroes()) {
-    GTEST_SKIP() << name << " keeps Write Zeroes";
-  }
+TEST_F(BlockDeviceTest, DiscardSendsTheDiscardCommandForExactlyTheRange) {
   const std::unique_ptr<Device> device =
       DeviceFile::open({.path = "/dev/" + name})->create_device(*loop, kMiB, 3 * kMiB);
   const Buffer data = make_random_buffer(kMiB, 1);
   ASSERT_TRUE(wait_for(device->write(0, {data, data, data}, Durability::kSynced)).is_ok());
   const std::uint64_t old_bytes = get_allocated_bytes();
+  const std::uint64_t old_discarded_bytes = get_discarded_bytes();
   const Status status = wait_for(device->discard(kMiB, kMiB));
   ASSERT_TRUE(status.is_ok()) << status.get_message();
   EXPECT_TRUE(have_equal_bytes(*wait_for(device->read(0, kMiB)), data));
   EXPECT_TRUE(have_equal_bytes(*wait_for(device->read(2 * kMiB, kMiB)), data));
   EXPECT_EQ(get_allocated_bytes(), old_bytes - kMiB);
+  EXPECT_EQ(get_discarded_bytes(), old_discarded_bytes + kMiB);
 }
 
 }  // namespace

@@ -106,12 +106,23 @@ class FileDevice final : public Device {
     if (Status status = validate_range(offset, size_bytes); !status.is_ok()) {
       return Future<Status>::make_ready(std::move(status));
     }
-    auto* submission = new DiscardSubmission(*this, base_offset_ + offset, size_bytes);
+    auto submission = std::make_unique<DiscardSubmission>(*this);
+    if (file_->is_block_device) {
+      // A hole punch would be Write Zeroes, for which NVMe deallocates only since Linux 6.2.
+      submission->event = start_block_discard(file_, base_offset_ + offset, size_bytes);
+      if (!submission->event) {
+        return Future<Status>::make_ready(
+            make_error(ErrorCode::kIoError, "cannot start a discard on device={}", file_->path));
+      }
+      submission->read_event();
+    } else {
+      io_uring_prep_fallocate(reactor_->allocate_submission(*submission), file_->descriptor.get(),
+                              FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                              static_cast<off_t>(base_offset_ + offset),
+                              static_cast<off_t>(size_bytes));
+    }
     ++discard_count_;
-    io_uring_prep_fallocate(reactor_->allocate_submission(*submission), file_->descriptor.get(),
-                            FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-                            static_cast<off_t>(submission->offset), static_cast<off_t>(size_bytes));
-    return submission->promise.get_future();
+    return submission.release()->promise.get_future();
   }
 
   std::optional<BackingSpace> get_backing_space() const override {
@@ -136,22 +147,21 @@ class FileDevice final : public Device {
  private:
   // Deletes itself on completion.
   struct DiscardSubmission final : Reactor::CompletionHandler {
-    DiscardSubmission(FileDevice& owner, std::uint64_t file_offset, std::uint64_t range_bytes)
-        : device(owner), offset(file_offset), size_bytes(range_bytes) {}
+    explicit DiscardSubmission(FileDevice& owner) : device(owner) {}
+
+    void read_event() {
+      io_uring_prep_read(device.reactor_->allocate_submission(*this), event->get(), &event_value,
+                         sizeof(event_value), 0);
+    }
 
     void handle_completion(int result) override {
-      // A block device punches a hole only with Write Zeroes, which one with Deallocate may lack.
-      if (!event && result == -EOPNOTSUPP && device.file_->is_block_device) {
-        event = start_block_discard(device.file_, offset, size_bytes);
-      }
       if (!event) {
         complete(result);
       } else if (event_value > 0) {
         complete(1 - static_cast<int>(event_value));
       } else {
-        // Also after a failed read, because the discard could still destroy a later write.
-        io_uring_prep_read(device.reactor_->allocate_submission(*this), event->get(), &event_value,
-                           sizeof(event_value), 0);
+        // The read has failed, and the discard could still destroy a later write.
+        read_event();
       }
     }
 
@@ -164,8 +174,6 @@ class FileDevice final : public Device {
     }
 
     FileDevice& device;
-    std::uint64_t offset;
-    std::uint64_t size_bytes;
     std::shared_ptr<FileDescriptor> event;  // Of start_block_discard().
     std::uint64_t event_value = 0;
     Promise<Status> promise;
