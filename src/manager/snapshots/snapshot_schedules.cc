@@ -100,6 +100,8 @@ std::vector<std::string> list_scheduled_snapshots(const ManagerContext& context,
 // What one manager remembers of a schedule.
 struct ScheduleState {
   Revision revision = 0;
+  // No run is due in [run_time, next_time). A corrected clock can be before that range.
+  std::time_t run_time = 0;
   std::time_t next_time = 0;
   std::vector<std::string> future_names;  // At the end of the last complete run.
   Future<> run = Future<>::make_ready();
@@ -278,7 +280,8 @@ class Scheduler {
   void start_run_if_due(const KeyValue& entry, std::size_t& run_count) {
     const std::time_t now = get_unix_time(services_);
     ScheduleState& state = states_[entry.key];
-    if (!state.run.is_ready() || (state.revision == entry.revision && now < state.next_time)) {
+    if (!state.run.is_ready() ||
+        (state.revision == entry.revision && state.run_time <= now && now < state.next_time)) {
       return;
     }
     const Result<Schedule> schedule = parse_record<Schedule>(entry);
@@ -290,6 +293,7 @@ class Scheduler {
 
   Future<> run_schedule(Schedule schedule, std::time_t now, ScheduleState& state,
                         std::size_t& run_count) {
+    state.run_time = now;
     state.next_time =
         get_interval_start(schedule, now) + static_cast<std::time_t>(schedule.interval_seconds());
     ++run_count;

@@ -14,7 +14,7 @@ class SnapshotSchedulesTest : public ManagerTest {
   SnapshotSchedulesTest() {
     create_volume("a");
     const auto get_unix_time_ms = [this, start = first_manager->loop.get_time()] {
-      return (1h + (first_manager->loop.get_time() - start)) / 1ms;
+      return (1h + clock_offset + (first_manager->loop.get_time() - start)) / 1ms;
     };
     first_manager->manager.reset();
     first_manager->manager =
@@ -47,6 +47,8 @@ class SnapshotSchedulesTest : public ManagerTest {
     }
     return times;
   }
+
+  Duration clock_offset{};
 };
 
 TEST_F(SnapshotSchedulesTest, IntervalWhoseNameWasUsedEarlierGetsASnapshot) {
@@ -65,6 +67,23 @@ TEST_F(SnapshotSchedulesTest, ClockThatStaysAheadCausesNoSurplusSnapshot) {
   create_scheduled_snapshot("010300");
   simulator.run_for(60s);
   EXPECT_THAT(list_snapshot_times(), ElementsAre("010000", "010100", "010200", "010300"));
+}
+
+TEST_F(SnapshotSchedulesTest, ScheduleContinuesAfterTheClockIsCorrected) {
+  clock_offset = 5h;
+  set_schedule("a@auto");
+  simulator.run_for(70s);
+  clock_offset = 0s;
+  simulator.run_for(120s);
+  EXPECT_THAT(list_snapshot_times(), ElementsAre("010100", "010200", "010300", "060000", "060100"));
+}
+
+TEST_F(SnapshotSchedulesTest, ClockThatStepsBackWithinAnIntervalCausesNoSurplusSnapshot) {
+  set_schedule("a@auto");
+  simulator.run_for(90s);
+  clock_offset = -20s;
+  simulator.run_for(60s);
+  EXPECT_THAT(list_snapshot_times(), ElementsAre("010000", "010100", "010200"));
 }
 
 // A FakeHost takes no snapshot.
