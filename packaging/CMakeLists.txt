@@ -1,9 +1,13 @@
 # The installed files and the Debian package. scripts/package builds it.
 set(documentation share/doc/twinblk)
 install(TARGETS twinblk DESTINATION bin)
-install(FILES twinblk@.service DESTINATION /lib/systemd/system)
+install(FILES twinblk@.service twinblk-map@.service twinblk-mappings.service
+  DESTINATION /lib/systemd/system)
+install(FILES 60-twinblk.rules DESTINATION /lib/udev/rules.d)
+install(PROGRAMS release-mappings DESTINATION lib/twinblk)
 install(FILES etcd-restart.conf DESTINATION /lib/systemd/system/twinblk@etcd.service.d)
-install(FILES host-holder.conf DESTINATION /lib/systemd/system/twinblk@host.service.d)
+install(FILES host-holder.conf host-mappings.conf
+  DESTINATION /lib/systemd/system/twinblk@host.service.d)
 install(FILES twinblk.sysusers DESTINATION lib/sysusers.d RENAME twinblk.conf)
 install(FILES twinblk.bash DESTINATION share/bash-completion/completions RENAME twinblk)
 install(FILES monitoring/alerts.yml monitoring/dashboard.json DESTINATION share/twinblk/monitoring)

@@ -93,19 +93,22 @@ std::optional<pid_t> find_process(const std::filesystem::path& lock_path) {
 
 Result<pid_t> spawn_process(const std::vector<std::string>& arguments,
                             const std::filesystem::path& lock_path,
-                            const std::filesystem::path& log_path) {
+                            const std::filesystem::path& log_path,
+                            std::vector<std::string> launcher) {
   RETURN_IF_ERROR(open_file(lock_path, O_WRONLY | O_CREAT));
   RETURN_IF_ERROR(open_file(log_path, O_WRONLY | O_CREAT));
-  std::string executable = std::filesystem::read_symlink("/proc/self/exe");
-  std::vector<char*> argument_pointers{executable.data()};
-  for (const std::string& argument : arguments) {
-    argument_pointers.push_back(const_cast<char*>(argument.c_str()));
+  std::vector<std::string> command = std::move(launcher);
+  command.push_back(std::filesystem::read_symlink("/proc/self/exe"));
+  command.insert(command.end(), arguments.begin(), arguments.end());
+  std::vector<char*> argument_pointers;
+  for (std::string& argument : command) {
+    argument_pointers.push_back(argument.data());
   }
   argument_pointers.push_back(nullptr);
 
   const pid_t pid = ::fork();
   if (pid < 0) {
-    return make_file_error("start", executable);
+    return make_file_error("start", command.front());
   }
   if (pid == 0) {
     execute_in_child(argument_pointers.data(), lock_path.c_str(), log_path.c_str());

@@ -18,10 +18,12 @@ namespace twinblk {
 // Returns the pid of the lock's holder. If that process is exiting, waits briefly for its end.
 std::optional<pid_t> find_process(const std::filesystem::path& lock_path);
 
-// Runs this executable in a new session, with its output appended to `log_path`.
+// Runs this executable in a new session, with its output appended to `log_path`. A `launcher` is
+// a command, with an absolute path, that replaces itself with the command that follows it.
 Result<pid_t> spawn_process(const std::vector<std::string>& arguments,
                             const std::filesystem::path& lock_path,
-                            const std::filesystem::path& log_path);
+                            const std::filesystem::path& log_path,
+                            std::vector<std::string> launcher = {});
 
 // Returns how a child of this process ended, or nothing if it is running.
 std::optional<std::string> poll_child_exit(pid_t pid);

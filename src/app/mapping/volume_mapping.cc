@@ -12,6 +12,23 @@
 #include "app/mapping/loop_device.h"
 
 namespace twinblk {
+namespace {
+
+// systemd would stop the server with its caller's session or service, and at the start of a
+// shutdown. In this scope it runs until twinblk-mappings.service has unmounted the device.
+std::vector<std::string> make_server_launcher() {
+  if (!std::filesystem::exists("/run/systemd/system")) {
+    return {};
+  }
+  return {"/usr/bin/systemd-run",
+          "--scope",
+          "--quiet",
+          "--collect",
+          "--description=twinblk mapping server",
+          "--property=DefaultDependencies=no"};
+}
+
+}  // namespace
 
 Result<VolumeMapping> VolumeMapping::acquire_lock(const std::filesystem::path& state_directory,
                                                   const std::string& volume_name,
@@ -73,7 +90,8 @@ Result<bool> VolumeMapping::unmap_export() const {
 Status VolumeMapping::start_server(const std::vector<std::string>& arguments) const {
   RETURN_IF_ERROR(open_file(get_file_path(), O_WRONLY | O_CREAT));
   const std::filesystem::path log_path = directory_ / "server.log";
-  const Result<pid_t> pid = spawn_process(arguments, get_server_lock_path(), log_path);
+  const Result<pid_t> pid =
+      spawn_process(arguments, get_server_lock_path(), log_path, make_server_launcher());
   RETURN_IF_ERROR(pid);
   while (std::filesystem::file_size(get_file_path()) == 0) {
     if (const std::optional<std::string> outcome = poll_child_exit(*pid)) {

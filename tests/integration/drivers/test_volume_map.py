@@ -14,10 +14,13 @@ import pytest
 
 from driver_installation import find_server_pid
 from known_bugs import expect_known_bug
-from local_cluster import MIB, LocalCluster, Volume, create_client_config, run_program, wait_until
+from local_cluster import (BINARY, MIB, LocalCluster, Volume, create_client_config, run_program,
+                           wait_until)
 from namespaces import enter_namespace
 from nbd_client import verify_bytes
 from volume_state import pause_and_wait
+
+RELEASE_SCRIPT = Path(__file__).parents[3] / "packaging/release-mappings"
 
 
 class Mapping:
@@ -55,6 +58,30 @@ def test_device_writes_and_discards_and_is_kept_while_open(mapping: Mapping) -> 
     assert "Unmapped" in mapping.run_command("unmap")
     assert "is not mapped" in mapping.run_command("unmap")
     verify_bytes(mapping.volume.get_report()["nbd_uri"], data[:MIB] + bytes(MIB))
+
+
+def test_shutdown_script_unmounts_a_file_system_once_it_is_unused(
+    mapping: Mapping, tmp_path_factory: pytest.TempPathFactory,
+) -> None:
+    def release_mappings(timeout_seconds: int, expected_exit_code: int) -> str:
+        return run_program(RELEASE_SCRIPT, mapping.directory.parent, timeout_seconds,
+                           env=os.environ | {"PATH": f"{BINARY.parent}:{os.environ['PATH']}"},
+                           expected_exit_code=expected_exit_code).stderr
+
+    mount_point = tmp_path_factory.mktemp("mount")
+    device = mapping.run_command("map", "--host", "host0")
+    run_program("mkfs.ext4", "-q", device)
+    run_program("mount", device, mount_point)
+    data = os.urandom(MIB)
+    (mount_point / "file").write_bytes(data)
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE, cwd=mount_point):
+        assert "is in use" in release_mappings(0, expected_exit_code=1)
+    with subprocess.Popen(["sh", "-c", "sleep 1; cp file copy"], cwd=mount_point):
+        release_mappings(60, expected_exit_code=0)
+    assert not mapping.directory.exists() and not mount_point.is_mount()
+    run_program("mount", mapping.run_command("map"), mount_point)
+    assert (mount_point / "copy").read_bytes() == data
+    release_mappings(60, expected_exit_code=0)
 
 
 def test_map_cancels_a_removal_that_waits_for_the_last_close(mapping: Mapping) -> None:

@@ -48,6 +48,17 @@ def verify_unit(root: Path, directory: Path) -> None:
     assert "\nKillMode=process\n" in drop_in.read_text()
 
 
+def verify_mapping_units(root: Path) -> None:
+    """reboot_mapped_guest.py runs them."""
+    units = root / "lib/systemd/system"
+    drop_in = (units / "twinblk@host.service.d/host-mappings.conf").read_text()
+    assert "\nWants=twinblk-mappings.service\n" in drop_in
+    assert "\nAfter=twinblk@host.service " in (units / "twinblk-mappings.service").read_text()
+    assert not run_program("systemd-analyze", "verify", "--man=no", "--recursive-errors=no",
+                           f"--root={root}", "twinblk-mappings.service",
+                           "twinblk-map@vm1.service").stderr
+
+
 def verify_examples(root: Path, directory: Path) -> None:
     def create_device(match: re.Match[str]) -> str:
         device_path = directory / Path(match[0]).name
@@ -72,6 +83,7 @@ def test_package_is_complete_and_serves_volumes(root: Path, scratch_directory: P
     assert complete_word(root, "volume", "att") == ["attach"]
     assert complete_word(root, "volume", "attach", "vm1", "--fo") == ["--force"]
     verify_unit(root, scratch_directory)
+    verify_mapping_units(root)
     verify_examples(root, scratch_directory)
     assert sorted(os.listdir(root / "usr/share/twinblk/monitoring")) == [
         "alerts.yml", "dashboard.json"]
