@@ -9,9 +9,10 @@ include(cmake/precompiled_headers.cmake)
 
 # Defines the library twinblk_<name> from the sources below the current directory, and the test
 # program <name>_test from its *_test.cc files. Files named *_main.cc belong to neither. A
-# subdirectory with a CMakeLists.txt is a separate component.
+# subdirectory with a CMakeLists.txt is a separate component. With WITHOUT_DISCOVERY, the caller
+# adds the tests to ctest.
 function(add_component name)
-  cmake_parse_arguments(argument "" "" "LIBRARIES;TEST_LIBRARIES" ${ARGN})
+  cmake_parse_arguments(argument "WITHOUT_DISCOVERY" "" "LIBRARIES;TEST_LIBRARIES" ${ARGN})
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
   file(GLOB_RECURSE nested_files */CMakeLists.txt)
   foreach(nested_file IN LISTS nested_files)
@@ -35,7 +36,9 @@ function(add_component name)
     target_link_libraries(${name}_test PRIVATE
       twinblk_${name} ${argument_TEST_LIBRARIES} GTest::gmock_main)
     target_precompile_headers(${name}_test REUSE_FROM test_pch)
-    gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120)
+    if(NOT argument_WITHOUT_DISCOVERY)
+      gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120)
+    endif()
   endif()
 endfunction()
 

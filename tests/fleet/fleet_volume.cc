@@ -13,7 +13,7 @@ constexpr std::size_t kTransferQueueDepth = 4;
 FleetVolume::FleetVolume(Simulator& fleet_simulator, std::string volume_name)
     : simulator(fleet_simulator),
       name(std::move(volume_name)),
-      history(simulator.get_random().generate(), [this] { return simulator.get_elapsed_time(); }) {}
+      history(random.generate(), [this] { return simulator.get_elapsed_time(); }) {}
 
 Future<Status> FleetVolume::run_job(Job new_job) {
   job = std::move(new_job);
@@ -70,7 +70,7 @@ Future<> FleetGuest::generate_load() {
   if (volume_.iops == 0) {
     co_return;
   }
-  RandomSource& random = volume_.simulator.get_random();
+  RandomStream& random = volume_.random;
   const Duration interval(static_cast<std::int64_t>(std::nano::den / volume_.iops));
   for (TimePoint start_time = loop_.get_time();; start_time += interval) {
     co_await loop_.sleep_until(start_time + random.generate_duration({}, interval));
@@ -82,7 +82,7 @@ Future<> FleetGuest::generate_load() {
 
 Future<> FleetGuest::issue_request() {
   const TimePoint start_time = loop_.get_time();
-  const bool is_write = volume_.simulator.get_random().generate_bool(0.5);
+  const bool is_write = volume_.random.generate_bool(0.5);
   ++pending_request_count_;
   Future<Status> request = is_write ? write_random_block() : read_range(choose_block());
   const Status status = co_await request;
@@ -99,8 +99,7 @@ Future<> FleetGuest::issue_request() {
 
 ByteRange FleetGuest::choose_block() {
   constexpr std::uint64_t kHalfBytes = FleetVolume::kSizeBytes / 2;
-  const std::uint64_t index =
-      volume_.simulator.get_random().generate_below(volume_.load_block_count);
+  const std::uint64_t index = volume_.random.generate_below(volume_.load_block_count);
   return {kHalfBytes + index * (kHalfBytes / volume_.load_block_count), kBlockSize};
 }
 

@@ -30,6 +30,7 @@ struct FleetVolume {
 
   Simulator& simulator;
   std::string name;
+  RandomStream random = simulator.create_random_stream({"guest", name});
   std::string host;
   VolumeHistory history;
   double iops = 0;  // Offered in an open loop: 4 KiB requests, half of them writes.

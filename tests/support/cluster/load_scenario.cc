@@ -66,10 +66,9 @@ class LoadGuest final : public Export {
     Simulator& simulator = cluster_.get_simulator();
     const std::uint64_t size_bytes = state_.load.request_bytes;
     const std::uint64_t offset =
-        state_.choose_offset
-            ? state_.choose_offset()
-            : simulator.get_random().generate_below(state_.size_bytes / size_bytes) * size_bytes;
-    const bool is_write = simulator.get_random().generate_bool(state_.load.write_fraction);
+        state_.choose_offset ? state_.choose_offset()
+                             : random_.generate_below(state_.size_bytes / size_bytes) * size_bytes;
+    const bool is_write = random_.generate_bool(state_.load.write_fraction);
     process_.charge_message(size_bytes);
     Status status;
     if (is_write && state_.load.is_discard) {
@@ -100,6 +99,7 @@ class LoadGuest final : public Export {
   EventLoop& loop_;
   BlockVolume& volume_;
   LoadedVolume& state_;
+  RandomStream random_ = cluster_.get_simulator().create_random_stream({"guest", state_.name});
   const Buffer zeroes_ = Buffer::allocate_zeroed(kFillRequestBytes);
   std::uint64_t in_flight_count_ = 0;
   bool is_fenced_ = false;
@@ -155,6 +155,12 @@ Duration find_median_latency(std::span<LoadedVolume* const> volumes, TimeInterva
   return latencies[latencies.size() / 2];
 }
 
+void set_device_iops(SimulatedCluster& cluster, NodeType type, int iops) {
+  for (const SimulatedNode* node : cluster.list_nodes(type)) {
+    node->devices.front()->get_options().service_time = Duration(1s) / iops;
+  }
+}
+
 LoadScenario::LoadScenario(std::uint64_t seed, const ClusterOptions& options)
     : simulator_(seed),
       log_scope_(simulator_),
@@ -168,6 +174,11 @@ LoadScenario::LoadScenario(std::uint64_t seed, const ClusterOptions& options)
   const Status status =
       simulator_.run_until_ready(cluster_.wait_for_health("ok", Scenario::kProgressTimeout));
   CHECK(status.is_ok(), "{}", status);
+}
+
+const SimulatedNode& LoadScenario::find_host_with_most_shards() {
+  return *std::ranges::max(cluster_.list_nodes(NodeType::kHost), {},
+                           [](const SimulatedNode* node) { return node->devices.size(); });
 }
 
 template <typename Request, typename Response>

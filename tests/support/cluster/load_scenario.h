@@ -56,6 +56,9 @@ double find_worst_window(std::span<LoadedVolume* const> volumes, TimeInterval in
                          Duration window_duration = std::chrono::seconds(1));
 Duration find_median_latency(std::span<LoadedVolume* const> volumes, TimeInterval interval);
 
+// Limits the speed of the first device of each node of `type`.
+void set_device_iops(SimulatedCluster& cluster, NodeType type, int iops);
+
 // A cluster whose guests can saturate it. Its methods run the simulator, and abort if a command
 // fails.
 class LoadScenario {
@@ -64,6 +67,7 @@ class LoadScenario {
 
   Simulator& get_simulator() { return simulator_; }
   SimulatedCluster& get_cluster() { return cluster_; }
+  const SimulatedNode& find_host_with_most_shards();
 
   // Returns once the guest has written `fill_bytes`, or else the whole volume. It is then idle.
   LoadedVolume& add_volume(const std::string& host, std::uint64_t size_bytes,

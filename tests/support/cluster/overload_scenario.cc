@@ -16,7 +16,6 @@ constexpr CpuModel kSlowCpu{.event_time = 8us, .message_time = 8us, .kib_time = 
 constexpr CpuModel kFastCpu{.event_time = 1us, .message_time = 1us, .kib_time = 300ns};
 constexpr std::uint64_t kInitialPaidIops = 100;
 constexpr double kSmallToLargeRate = 0.1;
-constexpr double kMinLiveFraction = 0.5;
 constexpr Duration kRecoveryDuration = 8s;
 
 ClusterOptions make_cluster_options(Bottleneck bottleneck) {
@@ -74,10 +73,7 @@ Status run_overload_phases(OverloadScenario& scenario, RandomSource& random) {
   if (get_probe_counter("host.live_fragment_sealed") != seal_count) {
     return make_error(ErrorCode::kInternal, "a fragment was sealed without a fault");
   }
-  for (std::uint64_t count = random.generate_between(1, 3); count > 0; --count) {
-    inject_random_fault(scenario, random);
-  }
-  scenario.run_for(kRecoveryDuration);
+  run_random_faults(scenario, random);
   const Status status = scenario.check_goodput();
   return status.is_ok() ? status : make_error(status.get_code(), "after the faults: {}", status);
 }
@@ -90,14 +86,16 @@ OverloadScenario::OverloadScenario(std::uint64_t seed, const OverloadOptions& op
   while (large_volumes_.size() < options.large_count) {
     large_volumes_.push_back(&add_volume("host0", 32 * kMiB, kInitialPaidIops));
   }
+  double measured_peak_iops = 0;
   for (const std::uint64_t queue_depth : {4U, 16U}) {
     for (LoadedVolume* volume : large_volumes_) {
       volume->load = large_load_;
       volume->load.queue_depth = queue_depth;
     }
     run_for(2s);
-    peak_iops_ = std::max(peak_iops_, compute_goodput(large_volumes_, run_for(1s)));
+    measured_peak_iops = std::max(measured_peak_iops, compute_goodput(large_volumes_, run_for(1s)));
   }
+  peak_iops_ = options.peak_iops.value_or(measured_peak_iops);
   set_overloaded(false);
   const double large_iops = options.reservation_fraction * peak_iops_ /
                             (static_cast<double>(options.large_count) +
@@ -115,7 +113,7 @@ OverloadScenario::OverloadScenario(std::uint64_t seed, const OverloadOptions& op
                     .queue_depth = 256,
                     .requests_per_second = small_iops};
   }
-  spdlog::info("peak_iops={:.0f} large_iops={:.0f}", peak_iops_, large_iops);
+  spdlog::info("measured_peak_iops={:.0f} large_iops={:.0f}", measured_peak_iops, large_iops);
 }
 
 void OverloadScenario::set_overloaded(bool is_overloaded) {
@@ -130,12 +128,15 @@ double OverloadScenario::compute_goodput_of_peak(TimeInterval interval) const {
          peak_iops_;
 }
 
-Status OverloadScenario::check_goodput() {
+OverloadScenario::Rates OverloadScenario::measure_rates() {
   const TimeInterval interval = run_for(4s);
+  return {compute_goodput_of_peak(interval), find_worst_window(large_volumes_, interval, 2s),
+          find_worst_window(small_volumes_, interval, 2s)};
+}
+
+Status OverloadScenario::check_goodput() {
+  const auto [goodput, large_window, small_window] = measure_rates();
   RETURN_IF_ERROR(get_cluster().get_violation());
-  const double goodput = compute_goodput_of_peak(interval);
-  const double large_window = find_worst_window(large_volumes_, interval, 2s);
-  const double small_window = find_worst_window(small_volumes_, interval, 2s);
   const std::string figures =
       fmt::format("goodput_of_peak={:.2f} large_window={:.2f} small_window={:.2f}", goodput,
                   large_window, small_window);
@@ -147,20 +148,30 @@ Status OverloadScenario::check_goodput() {
   return {};
 }
 
-SeedResult run_random_overload(std::uint64_t seed) {
-  RandomSource random(~seed);
+OverloadOptions choose_overload_options(RandomSource& random) {
   const auto choose_value = [&random]<typename T>(std::initializer_list<T> values) {
     return random.choose_element(values);
   };
   using Counts = std::initializer_list<std::uint64_t>;
-  const OverloadOptions options{
-      .bottleneck = static_cast<Bottleneck>(random.generate_below(4)),
-      .large_count = random.generate_between(2, 8),
-      .small_count = random.generate_between(1, 8),
-      .large_load = {.request_bytes = choose_value(Counts{4, 4, 16, 64}) * kKiB,
-                     .write_fraction = choose_value(std::initializer_list<double>{0.3, 0.7, 1}),
-                     .queue_depth = choose_value(Counts{32, 256})},
-      .reservation_fraction = choose_value(std::initializer_list<double>{0.3, 0.5, 0.7})};
+  return {.bottleneck = static_cast<Bottleneck>(random.generate_below(4)),
+          .large_count = random.generate_between(2, 8),
+          .small_count = random.generate_between(1, 8),
+          .large_load = {.request_bytes = choose_value(Counts{4, 4, 16, 64}) * kKiB,
+                         .write_fraction = choose_value(std::initializer_list<double>{0.3, 0.7, 1}),
+                         .queue_depth = choose_value(Counts{32, 256})},
+          .reservation_fraction = choose_value(std::initializer_list<double>{0.3, 0.5, 0.7})};
+}
+
+void run_random_faults(OverloadScenario& scenario, RandomSource& random) {
+  for (std::uint64_t count = random.generate_between(1, 3); count > 0; --count) {
+    inject_random_fault(scenario, random);
+  }
+  scenario.run_for(kRecoveryDuration);
+}
+
+SeedResult run_random_overload(std::uint64_t seed) {
+  RandomSource random(~seed);
+  const OverloadOptions options = choose_overload_options(random);
   const std::string description = fmt::format(
       "bottleneck={} large_count={} small_count={} request_bytes={} write_fraction={} "
       "queue_depth={} reservation_fraction={}",

@@ -5,11 +5,11 @@
 #include <spdlog/spdlog.h>
 
 #include <array>
-#include <cstdlib>
 #include <optional>
 #include <string>
 
 #include "support/cluster/scenario.h"
+#include "support/simulator/environment.h"
 
 #define ASSERT_OK(expression)                                              \
   do {                                                                     \
@@ -26,12 +26,6 @@ enum class NodeFault : std::uint8_t { kKill, kPowerLoss, kPause, kIsolation, kSl
 inline std::string get_fault_name(const testing::TestParamInfo<NodeFault>& parameter) {
   return std::array{"Kill", "PowerLoss", "Pause", "Isolation", "SlowDevice"}.at(
       to_integer(parameter.param));
-}
-
-// TWINBLK_TEST_SEED repeats the scripted tests with other delays and requests.
-inline std::uint64_t get_test_seed() {
-  const char* text = std::getenv("TWINBLK_TEST_SEED");  // NOLINT(concurrency-mt-unsafe)
-  return text == nullptr ? 1 : std::stoull(text);
 }
 
 // One volume under load on host0. Every test ends with Scenario's progress and history checks.

@@ -21,7 +21,7 @@ SimulatedGuest::SimulatedGuest(VolumeWorkload& workload, std::string host, Event
                                BlockVolume& volume)
     : workload_(workload),
       history_(workload.history_),
-      random_(workload.simulator_.get_random()),
+      random_(workload.simulator_.create_random_stream({"guest", workload.get_name()})),
       host_(std::move(host)),
       loop_(loop),
       volume_(volume),

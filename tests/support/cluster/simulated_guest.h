@@ -40,7 +40,7 @@ class SimulatedGuest final : public Export {
 
   VolumeWorkload& workload_;
   VolumeHistory& history_;
-  RandomSource& random_;
+  RandomStream random_;
   std::string host_;
   EventLoop& loop_;
   BlockVolume& volume_;

@@ -17,4 +17,7 @@ inline std::uint64_t read_environment_integer(const char* name, std::uint64_t de
   return value;
 }
 
+// TWINBLK_TEST_SEED repeats the scripted tests with other delays and requests.
+inline std::uint64_t get_test_seed() { return read_environment_integer("TWINBLK_TEST_SEED", 1); }
+
 }  // namespace twinblk

@@ -10,9 +10,10 @@
 namespace twinblk {
 
 // A seeded generator. It avoids the standard distributions, whose results differ between libraries.
-class RandomSource {
+template <typename Engine>
+class BasicRandomSource {
  public:
-  explicit RandomSource(std::uint64_t seed) : engine_(seed) {}
+  explicit BasicRandomSource(std::uint64_t seed) : engine_(seed) {}
 
   std::uint64_t generate() { return engine_(); }
 
@@ -46,7 +47,26 @@ class RandomSource {
   }
 
  private:
-  std::mt19937_64 engine_;
+  Engine engine_;
 };
+
+class SplitMix64 {
+ public:
+  explicit SplitMix64(std::uint64_t seed) : state_(seed) {}
+
+  std::uint64_t operator()() {
+    std::uint64_t value = state_ += 0x9e3779b97f4a7c15;
+    value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
+    value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
+    return value ^ (value >> 31);
+  }
+
+ private:
+  std::uint64_t state_;
+};
+
+using RandomSource = BasicRandomSource<std::mt19937_64>;
+// Has 8 bytes of state instead of 2,504, because a simulated fleet has millions of streams.
+using RandomStream = BasicRandomSource<SplitMix64>;
 
 }  // namespace twinblk

@@ -33,6 +33,10 @@ SimulatedConnection::SimulatedConnection(SimulatedFabric& fabric, Party client, 
   for (Side& side : sides_) {
     side.link = &fabric.links_[side.party.machine];
     ++side.link->open_connection_count;
+    for (RandomStream* random : {&side.send_random, &side.receive_random}) {
+      *random = fabric.simulator_.create_random_stream(
+          {"connection", get_node_name(0), get_node_name(1)});
+    }
   }
 }
 
@@ -95,7 +99,8 @@ void SimulatedConnection::append_segment(std::size_t side, BufferList data, bool
     return;
   }
   const Duration latency =
-      fabric_.generate_latency(get_node_name(side), get_node_name(1 - side)) +
+      fabric_.generate_latency(sides_[side].send_random, get_node_name(side),
+                               get_node_name(1 - side)) +
       fabric_.reserve_links(*sides_[side].link, *sides_[1 - side].link, get_total_size(data));
   sides_[side].in_flight.push_back(
       {fabric_.simulator_.get_elapsed_time() + latency, std::move(data), is_end_of_stream});
@@ -138,7 +143,7 @@ void SimulatedConnection::send_reset(std::size_t destination_side) {
   }
   const std::string& source = get_node_name(1 - destination_side);
   const std::string& destination = get_node_name(destination_side);
-  fabric_.send_packet(source, destination, fabric_.generate_latency(source, destination),
+  fabric_.send_packet(source, destination, fabric_.generate_control_latency(source, destination),
                       [self = shared_from_this(), destination_side] {
                         Side& side = self->sides_[destination_side];
                         self->sides_[1 - destination_side].in_flight.clear();
@@ -181,7 +186,7 @@ Buffer SimulatedConnection::take_unread_data(std::size_t side) {
   std::list<Buffer>& unread = sides_[side].unread;
   Buffer data = std::move(unread.front());
   unread.pop_front();
-  RandomSource& random = fabric_.simulator_.get_random();
+  RandomStream& random = sides_[side].receive_random;
   if (random.generate_bool(fabric_.options_.rechunk_probability)) {
     BufferList parts{std::move(data)};
     for (; !unread.empty() && random.generate_bool(0.7); unread.pop_front()) {

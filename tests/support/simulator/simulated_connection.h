@@ -45,6 +45,8 @@ class SimulatedConnection : public std::enable_shared_from_this<SimulatedConnect
   struct Side {
     Party party;
     SimulatedLink* link = nullptr;
+    RandomStream send_random{0};
+    RandomStream receive_random{0};
     bool is_closed = false;  // The Stream was destroyed or the node lost power.
     bool is_broken = false;  // A reset has arrived.
     bool is_peer_closed = false;

@@ -70,7 +70,7 @@ void SimulatedDevice::schedule_completion(Quota& quota, std::uint64_t size_bytes
   }
   simulator_.schedule_event(
       std::max(busy_until_, quota_time) - now + extra_latency +
-          simulator_.get_random().generate_duration(options_.min_latency, options_.max_latency),
+          random_.generate_duration(options_.min_latency, options_.max_latency),
       [token = std::weak_ptr(lifetime_token_), callback = std::move(callback)]() mutable {
         if (!token.expired()) {
           callback();
@@ -185,7 +185,7 @@ Future<Status> SimulatedDevice::discard(std::uint64_t offset, std::uint64_t size
 
 Result<Buffer> SimulatedDevice::complete_read(std::uint64_t offset, std::uint64_t size_bytes) {
   const BlockRange read_range{offset / kBlockSize, size_bytes / kBlockSize};
-  if (simulator_.get_random().generate_bool(options_.read_error_probability) ||
+  if (random_.generate_bool(options_.read_error_probability) ||
       unreadable_blocks_.lower_bound(read_range.first) !=
           unreadable_blocks_.lower_bound(read_range.get_end())) {
     return make_error(ErrorCode::kIoError, "injected read error at offset={}", offset);
@@ -206,7 +206,7 @@ Result<Buffer> SimulatedDevice::complete_read(std::uint64_t offset, std::uint64_
       continue;
     }
     const BlockRange overlap = write_range.intersect(read_range);
-    const double new_probability = simulator_.get_random().choose_element(kKeepProbabilities);
+    const double new_probability = random_.choose_element(kKeepProbabilities);
     for (std::uint64_t block = overlap.first; block < overlap.get_end(); ++block) {
       copy_bytes(
           mix_sectors(get_current_block(block),
@@ -219,7 +219,7 @@ Result<Buffer> SimulatedDevice::complete_read(std::uint64_t offset, std::uint64_
 
 Status SimulatedDevice::complete_write(std::uint64_t write_id, Durability durability) {
   const PendingWrite write = std::move(pending_writes_.extract(write_id).mapped());
-  if (simulator_.get_random().generate_bool(options_.write_error_probability)) {
+  if (random_.generate_bool(options_.write_error_probability)) {
     has_failed_ = true;
     apply_partial_write(write);
     return make_error(ErrorCode::kIoError, "injected write error at offset={}",
@@ -240,7 +240,7 @@ Status SimulatedDevice::complete_write(std::uint64_t write_id, Durability durabi
 }
 
 Status SimulatedDevice::complete_sync(std::uint64_t last_write_number) {
-  if (has_failed_ || simulator_.get_random().generate_bool(options_.sync_error_probability)) {
+  if (has_failed_ || random_.generate_bool(options_.sync_error_probability)) {
     has_failed_ = true;
     return make_error(ErrorCode::kIoError, "injected sync error or earlier device failure");
   }
@@ -289,7 +289,7 @@ Buffer SimulatedDevice::mix_sectors(const Buffer& old_bytes, const Buffer& new_b
                                     double new_probability) {
   Buffer result = Buffer::copy_from(old_bytes.get_bytes());
   for (std::uint64_t offset = 0; offset < kBlockSize; offset += kSectorSize) {
-    if (simulator_.get_random().generate_bool(new_probability)) {
+    if (random_.generate_bool(new_probability)) {
       copy_bytes(new_bytes.get_slice(offset, kSectorSize), result, offset);
     }
   }
@@ -298,7 +298,7 @@ Buffer SimulatedDevice::mix_sectors(const Buffer& old_bytes, const Buffer& new_b
 
 void SimulatedDevice::apply_partial_write(const PendingWrite& write) {
   ++last_write_number_;
-  const double new_probability = simulator_.get_random().choose_element(kKeepProbabilities);
+  const double new_probability = random_.choose_element(kKeepProbabilities);
   for (std::uint64_t index = 0; index < write.bytes.get_size() / kBlockSize; ++index) {
     const std::uint64_t block = write.first_block + index;
     Buffer bytes =
@@ -308,19 +308,18 @@ void SimulatedDevice::apply_partial_write(const PendingWrite& write) {
 }
 
 void SimulatedDevice::resolve_unsynced_blocks(bool has_torn_sectors) {
-  RandomSource& random = simulator_.get_random();
-  const double keep_probability = random.choose_element(kKeepProbabilities);
-  const bool has_atomic_blocks = random.generate_bool(0.3);
+  const double keep_probability = random_.choose_element(kKeepProbabilities);
+  const bool has_atomic_blocks = random_.generate_bool(0.3);
   for (const auto& [block, versions] : unsynced_blocks_) {
     Buffer bytes = get_durable_block(block);
     for (const UnsyncedVersion& version : versions) {
       if (has_atomic_blocks) {
-        bytes = random.generate_bool(keep_probability) ? version.bytes : bytes;
+        bytes = random_.generate_bool(keep_probability) ? version.bytes : bytes;
         continue;
       }
       bytes = mix_sectors(bytes, version.bytes, keep_probability);
       if (has_torn_sectors) {
-        copy_bytes(version.bytes.get_slice(0, random.generate_below(kBlockSize)), bytes, 0);
+        copy_bytes(version.bytes.get_slice(0, random_.generate_below(kBlockSize)), bytes, 0);
       }
     }
     durable_blocks_[block] = std::move(bytes);
@@ -373,7 +372,7 @@ std::vector<std::uint64_t> SimulatedDevice::get_written_blocks() const {
 
 void SimulatedDevice::corrupt_bytes(std::uint64_t offset, std::uint64_t size_bytes) {
   const std::uint64_t end = offset + size_bytes;
-  const auto mask = static_cast<std::byte>(simulator_.get_random().generate_between(1, 255));
+  const auto mask = static_cast<std::byte>(random_.generate_between(1, 255));
   for (std::uint64_t block = offset / kBlockSize; block * kBlockSize < end; ++block) {
     const auto make_corrupt_copy = [&](const Buffer& bytes) {
       Buffer copy = Buffer::copy_from(bytes.get_bytes());

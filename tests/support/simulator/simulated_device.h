@@ -147,6 +147,7 @@ class SimulatedDevice final : public Device {
 
   Simulator& simulator_;
   SimulatedProcess* process_;
+  RandomStream random_ = simulator_.create_random_stream({"device", process_->get_name()});
   std::uint64_t size_bytes_;
   SimulatedDeviceOptions options_;
   DeviceCounters counters_;

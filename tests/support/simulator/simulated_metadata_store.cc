@@ -40,13 +40,12 @@ KeyValueList SimulatedMetadataServer::read_prefix(const std::string& prefix) con
 }
 
 Revision SimulatedMetadataServer::choose_read_revision() {
-  RandomSource& random = simulator_.get_random();
   if (options_.stale_read_probability == 0 ||
-      !random.generate_bool(options_.stale_read_probability)) {
+      !random_.generate_bool(options_.stale_read_probability)) {
     return revision_;
   }
   const auto lag = static_cast<Revision>(
-      random.generate_between(1, static_cast<std::uint64_t>(options_.max_stale_revision_count)));
+      random_.generate_between(1, static_cast<std::uint64_t>(options_.max_stale_revision_count)));
   return std::max({revision_ - lag, compacted_revision_, Revision{1}});
 }
 
@@ -157,16 +156,15 @@ Future<Result<T>> SimulatedMetadataStore::call_server(Operation operation, Durat
                                                       bool is_late) {
   loop_.get_process().charge_cpu_time(server_.options_.client_cpu_time);
   const SimulatedMetadataOptions& options = server_.options_;
-  RandomSource& random = server_.simulator_.get_random();
   Promise<Result<T>> promise;
   Future<Result<T>> reply = promise.get_future();
   const Duration request_delay =
       is_late ? options.request_timeout +
-                    random.generate_duration(Duration{0}, options.max_commit_delay)
-              : random.generate_duration(options.min_latency, options.max_latency);
+                    random_.generate_duration(Duration{0}, options.max_commit_delay)
+              : random_.generate_duration(options.min_latency, options.max_latency);
   const Duration reply_delay =
-      extra_latency + random.generate_duration(options.min_latency, options.max_latency);
-  const bool is_reply_lost = is_late || random.generate_bool(options.lost_reply_probability);
+      extra_latency + random_.generate_duration(options.min_latency, options.max_latency);
+  const bool is_reply_lost = is_late || random_.generate_bool(options.lost_reply_probability);
   auto handle_request = [&server = server_, token = std::weak_ptr(server_.lifetime_token_),
                          &process = loop_.get_process(), operation = std::move(operation),
                          promise = std::move(promise), reply_delay, is_reply_lost]() mutable {
@@ -220,7 +218,7 @@ Future<Result<Revision>> SimulatedMetadataStore::commit(Transaction transaction)
         return server.commit(transaction);
       },
       server_.options_.commit_latency,
-      server_.simulator_.get_random().generate_bool(server_.options_.late_commit_probability));
+      random_.generate_bool(server_.options_.late_commit_probability));
 }
 
 Future<Result<Revision>> SimulatedMetadataStore::commit_barrier() {
@@ -240,10 +238,9 @@ Result<KeyValueList> SimulatedMetadataStore::list_delivered_changes(const std::s
   if (!changes.is_ok() || changes->entries.empty()) {
     return changes;
   }
-  RandomSource& random = server_.simulator_.get_random();
   const double probability = server_.options_.dropped_revision_probability;
-  if (probability > 0 && dropped_revision_ <= revision && random.generate_bool(probability)) {
-    dropped_revision_ = random.choose_element(changes->entries).revision;
+  if (probability > 0 && dropped_revision_ <= revision && random_.generate_bool(probability)) {
+    dropped_revision_ = random_.choose_element(changes->entries).revision;
   }
   const auto is_dropped = [this](const KeyValue& entry) {
     return entry.revision == dropped_revision_;
@@ -264,8 +261,7 @@ Future<Result<KeyValueList>> SimulatedMetadataStore::wait_for_changes(std::strin
     changes = list_delivered_changes(prefix, changes->revision);
   }
   // This also holds the result while the process is paused.
-  co_await loop_.sleep_for(server_.simulator_.get_random().generate_duration(
-      Duration{0}, server_.options_.max_watch_lag));
+  co_await loop_.sleep_for(random_.generate_duration(Duration{0}, server_.options_.max_watch_lag));
   Future<Result<KeyValueList>> reply = call_server<KeyValueList>(
       [changes = std::move(changes)](SimulatedMetadataServer& /*server*/) { return changes; });
   co_return co_await reply;

@@ -86,6 +86,7 @@ class SimulatedMetadataServer {
   void charge_commit(const Transaction& transaction);
 
   Simulator& simulator_;
+  RandomStream random_ = simulator_.create_random_stream({"metadata_server"});
   SimulatedMetadataOptions options_;
   MetadataCounters counters_;
   Duration busy_end_time_{};
@@ -123,6 +124,8 @@ class SimulatedMetadataStore final : public MetadataStore {
 
   SimulatedMetadataServer& server_;
   SimulatedEventLoop& loop_;
+  RandomStream random_ = loop_.get_simulator().create_random_stream(
+      {"metadata_client", loop_.get_process().get_name()});
   bool is_available_ = true;
   Revision dropped_revision_ = 0;  // The watch omits it until the client reads all keys.
 };

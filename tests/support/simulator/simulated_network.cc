@@ -155,10 +155,15 @@ bool SimulatedFabric::is_reachable(const std::string& source,
           (blocked_links_.empty() || !blocked_links_.contains({source, destination})));
 }
 
-Duration SimulatedFabric::generate_latency(const std::string& source,
+Duration SimulatedFabric::generate_control_latency(const std::string& source,
+                                                   const std::string& destination) {
+  RandomStream random = simulator_.create_random_stream({"control", source, destination});
+  return generate_latency(random, source, destination);
+}
+
+Duration SimulatedFabric::generate_latency(RandomStream& random, const std::string& source,
                                            const std::string& destination) {
-  Duration latency =
-      simulator_.get_random().generate_duration(options_.min_latency, options_.max_latency);
+  Duration latency = random.generate_duration(options_.min_latency, options_.max_latency);
   for (const auto& [node, delay] : extra_latencies_) {
     if (node == source || node == destination) {
       latency += delay;
@@ -207,10 +212,11 @@ void SimulatedFabric::send_packet(std::string source, std::string destination, D
 void SimulatedFabric::retransmit_stalled_packets() {
   for (Packet& packet : std::exchange(stalled_packets_, {})) {
     if (is_reachable(packet.source, packet.destination)) {
-      send_packet(
-          std::move(packet.source), std::move(packet.destination),
-          simulator_.get_random().generate_duration(Duration{0}, options_.max_retransmission_delay),
-          std::move(packet.on_arrival));
+      RandomStream random =
+          simulator_.create_random_stream({"retransmission", packet.source, packet.destination});
+      send_packet(std::move(packet.source), std::move(packet.destination),
+                  random.generate_duration(Duration{0}, options_.max_retransmission_delay),
+                  std::move(packet.on_arrival));
     } else {
       stalled_packets_.push_back(std::move(packet));
     }
@@ -241,7 +247,7 @@ Future<> SimulatedNetwork::wait_for_packet(const std::string& source,
   Promise<void> promise;
   Future<> future = promise.get_future();
   fabric_.send_packet(
-      source, destination, fabric_.generate_latency(source, destination),
+      source, destination, fabric_.generate_control_latency(source, destination),
       [&process = process_, promise = std::move(promise)]() mutable {
         if (promise.has_future()) {
           process.deliver_event([promise = std::move(promise)]() mutable { promise.set_value(); });

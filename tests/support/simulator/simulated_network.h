@@ -102,7 +102,10 @@ class SimulatedFabric {
     SimulatedCallback on_arrival;
   };
 
-  Duration generate_latency(const std::string& source, const std::string& destination);
+  Duration generate_latency(RandomStream& random, const std::string& source,
+                            const std::string& destination);
+  // For a packet outside the data of a connection: a handshake or a reset.
+  Duration generate_control_latency(const std::string& source, const std::string& destination);
   // Occupies both links, and returns the time until the data has passed them.
   Duration reserve_links(SimulatedLink& source, SimulatedLink& destination,
                          std::uint64_t size_bytes);

@@ -77,6 +77,17 @@ void SimulatedProcess::charge_message(std::uint64_t size_bytes) {
   }
 }
 
+RandomStream Simulator::create_random_stream(std::initializer_list<std::string_view> name_parts) {
+  std::uint64_t hash = SplitMix64(seed_)();
+  for (const std::string_view part : name_parts) {
+    for (const char character : part) {
+      hash = SplitMix64(hash ^ static_cast<unsigned char>(character))();
+    }
+    hash = SplitMix64(hash)();
+  }
+  return RandomStream(SplitMix64(hash + stream_counts_[hash]++)());
+}
+
 void Simulator::schedule_event(Duration delay, SimulatedCallback callback) {
   enqueue_event(delay, {.callback = std::move(callback)});
 }
@@ -193,7 +204,7 @@ void SimulatedEventLoop::resume() {
   process_.state_ = SimulatedProcess::State::kRunning;
   std::vector<SimulatedProcess::HeldEvent> events = std::exchange(process_.held_events_, {});
   // A resumed process can observe its expired timeouts before the replies that arrived earlier.
-  const bool are_timers_first = simulator_.get_random().generate_bool(0.5);
+  const bool are_timers_first = random_.generate_bool(0.5);
   for (SimulatedProcess::HeldEvent& event : events) {
     const Duration delay{are_timers_first && !event.is_timer ? 1 : 0};
     simulator_.schedule_event(process_, delay, std::move(event.callback), event.is_timer);

@@ -13,13 +13,16 @@
 //
 // Declare objects in this order, so that each outlives those that refer to it.
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/functional/any_invocable.h>
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
 #include <deque>
+#include <initializer_list>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/future.h"
@@ -92,13 +95,17 @@ class Simulator {
  public:
   static constexpr Duration kDefaultTimeout = std::chrono::minutes(10);
 
-  explicit Simulator(std::uint64_t seed = 1) : random_(seed) {}
+  explicit Simulator(std::uint64_t seed = 1) : seed_(seed), random_(seed) {}
   Simulator(const Simulator&) = delete;
   Simulator& operator=(const Simulator&) = delete;
 
   // The true virtual time since construction.
   Duration get_elapsed_time() const { return elapsed_time_; }
+  // For the scenario: its topology, faults and operator commands.
   RandomSource& get_random() { return random_; }
+  // For one device, link, process or workload. The stream depends only on the seed, on `name_parts`
+  // and on the number of earlier streams of that name, so no other object's activity changes it.
+  RandomStream create_random_stream(std::initializer_list<std::string_view> name_parts);
   std::uint64_t get_event_count() const { return event_count_; }
   // A digest of the time and identity of every event so far; equal for identical runs.
   std::uint64_t get_trace_hash() const { return trace_hash_; }
@@ -141,7 +148,9 @@ class Simulator {
   void enqueue_event(Duration delay, Event event);
   void run_next_event();
 
+  std::uint64_t seed_;
   RandomSource random_;
+  absl::flat_hash_map<std::uint64_t, std::uint64_t> stream_counts_;  // By the hash of the name.
   Duration elapsed_time_{0};
   std::uint64_t next_event_number_ = 0;
   std::uint64_t event_count_ = 0;
@@ -172,7 +181,7 @@ class SimulatedEventLoop final : public EventLoop {
   Future<> sleep_until(TimePoint deadline) override;
   // Takes 1 microsecond of virtual time.
   Future<> yield() override;
-  std::uint64_t generate_random() override { return simulator_.get_random().generate(); }
+  std::uint64_t generate_random() override { return random_.generate(); }
 
   // Holds all timers and completions of this process, as SIGSTOP does. Its clock keeps running.
   void pause();
@@ -188,6 +197,7 @@ class SimulatedEventLoop final : public EventLoop {
   Simulator& simulator_;
   SimulatedProcess& process_;
   SimulatedClockOptions clock_;
+  RandomStream random_ = simulator_.create_random_stream({"process", process_.get_name()});
 };
 
 }  // namespace twinblk

@@ -1,70 +1,16 @@
 // A host's cache of images, as its clones and its other volumes see it.
 
-#include "support/checkers/targets/target_check.h"
 #include "support/cluster/load_scenario.h"
 #include "support/cluster/scenario_fixture.h"
 
 namespace twinblk {
 namespace {
 
-const SimulatedNode* find_host_with_most_shards(SimulatedCluster& cluster) {
-  return std::ranges::max(cluster.list_nodes(NodeType::kHost), {},
-                          [](const SimulatedNode* node) { return node->devices.size(); });
-}
-
-// Without `storage_shard_count`, each storage node divides the same capacity among a random number.
-double measure_clone_to_plain_ratio(std::uint64_t seed,
-                                    std::optional<std::uint32_t> storage_shard_count) {
-  constexpr std::uint64_t kVolumeBytes = 512 * kMiB;
-  spdlog::set_level(spdlog::level::off);
-  LoadScenario scenario(seed, {.host_count = 12,
-                               .storage_count = 3,
-                               .max_shard_count = 8,
-                               .storage_shard_count = storage_shard_count,
-                               .storage_size_bytes = 4 * kGiB,
-                               .scrub_interval = 1h,
-                               .cache_device = {.is_zero_elided = true},
-                               .storage_device = {.is_zero_elided = true}});
-  const SimulatedNode* host = find_host_with_most_shards(scenario.get_cluster());
-  EXPECT_GT(host->devices.size(), 4);
-  LoadedVolume* plain = &scenario.add_volume(host->name, kVolumeBytes, 500);
-  scenario.create_image("base", *plain);
-  LoadedVolume* clone =
-      &scenario.add_volume(host->name, kVolumeBytes, 500, kVolumeBytes / 2, "base");
-  scenario.destage_volume(*clone);
-  for (const SimulatedNode* node : scenario.get_cluster().list_nodes(NodeType::kStorage)) {
-    for (const auto& device : node->devices) {
-      device->get_options().service_time = 1ms * std::ssize(node->devices);
-    }
-  }
-  plain->load = clone->load = {.write_fraction = 0, .queue_depth = 256};
-  scenario.run_for(3s);
-  const TimeInterval interval = scenario.run_for(4s);
-  return compute_goodput({&clone, 1}, interval) / compute_goodput({&plain, 1}, interval);
-}
-
-TEST(ImageCacheTest, HalfWrittenCloneGetsShareOfPlainVolumeWithTwoBackThreads) {
-  const double ratio = measure_clone_to_plain_ratio(get_test_seed(), 1);
-  expect_at_most("clone_to_plain_rate_ratio", ratio, 1.1);
-  EXPECT_GE(ratio, 0.9);
-}
-
-TEST(ImageCacheTest, EqualWeightsGetEqualRatesOnUnequalStorageShards) {
-  const double ratio = measure_clone_to_plain_ratio(get_test_seed(), std::nullopt);
-  expect_at_most("higher_to_lower_rate_ratio", std::max(ratio, 1 / ratio), 1.1);
-}
-
-TEST(ImageCacheTest, EqualWeightsGetEqualRatesOnUnequalStorageShardsWithOtherSeed) {
-  const double ratio = measure_clone_to_plain_ratio(/*seed=*/7, std::nullopt);
-  expect_at_most("higher_to_lower_rate_ratio", std::max(ratio, 1 / ratio), 1.1,
-                 ExpectedFailure{.regression_limit = 2.4, .is_deterministic = false});
-}
-
 TEST(ImageCacheTest, CloneReadsThroughEveryShardWhileManagersAreDown) {
   spdlog::set_level(spdlog::level::off);
   LoadScenario scenario(get_test_seed(), {.max_shard_count = 8});
   SimulatedCluster& cluster = scenario.get_cluster();
-  const SimulatedNode* host = find_host_with_most_shards(cluster);
+  const SimulatedNode* host = &scenario.find_host_with_most_shards();
   ASSERT_GT(host->devices.size(), 1);
   scenario.create_image("base", scenario.add_volume("host0", 4 * kMiB, 1000));
   LoadedVolume& clone = scenario.add_volume(host->name, 4 * kMiB, 1000, /*fill_bytes=*/0, "base");

@@ -16,10 +16,13 @@ struct ExpectedFailure {
 };
 
 // These compare `value` with `target` in the current GoogleTest test, and record it as the property
-// `name`. NaN always fails.
+// `name`. NaN always fails. If TWINBLK_MEASUREMENT_PATH is set, they append the comparison to that
+// file instead, and scripts/rate_tests.py judges it together with those of other seeds.
 void expect_at_least(const std::string& name, double value, double target,
                      std::optional<ExpectedFailure> expected_failure = std::nullopt);
 void expect_at_most(const std::string& name, double value, double target,
                     std::optional<ExpectedFailure> expected_failure = std::nullopt);
+// The same for a condition, which counts as 1 or 0 with a target of 1.
+void expect_condition(const std::string& name, bool is_true);
 
 }  // namespace twinblk

@@ -48,6 +48,7 @@ class Tenant {
   TestClient& host_;
   VolumeId volume_id_;
   TenantOptions options_;
+  RandomStream random_ = host_.loop.get_simulator().create_random_stream({"tenant"});
   bool is_stopped_ = false;
   std::vector<double> io_counts_;  // For each step of virtual time.
   std::uint64_t write_count_ = 0;
@@ -68,12 +69,12 @@ struct DeviceRates {
   double get_larger() const { return std::max(read_iops, write_iops); }
 };
 
-// Tenants on storage nodes of a limited speed. --gtest_random_seed selects another seed.
+// Tenants on storage nodes of a limited speed.
 class TenantLoad {
  public:
   static constexpr std::size_t kNodeCount = 6;
 
-  explicit TenantLoad(const std::vector<TenantOptions>& tenants, std::uint64_t seed = 1);
+  explicit TenantLoad(const std::vector<TenantOptions>& tenants);
 
   StripeCluster& get_cluster() { return cluster_; }
   std::deque<Tenant>& get_tenants() { return tenants_; }

@@ -16,10 +16,6 @@ constexpr double kSteadyWindowTarget = 0.95;
 constexpr double kDisturbedWindowTarget = 0.9;
 constexpr double kUtilizationTarget = 0.9;
 
-// The known issues list these.
-constexpr ExpectedFailure kLowUtilization{.regression_limit = 0.5, .is_deterministic = false};
-constexpr ExpectedFailure kLowWindow{.regression_limit = 0.45, .is_deterministic = false};
-
 enum class Workload : std::uint8_t { kReads, kWrites, kMixed };
 
 // The expensive plans share a host. The last two tenants read at depth 1.
@@ -50,6 +46,10 @@ double sum_device_iops(const std::vector<TenantOptions>& tenants, const DeviceRa
          static_cast<double>(writer_count) * 10 * 2 * TenantLoad::kNodeCount;
 }
 
+void expect_no_suspension(const std::set<std::string>& suspended_nodes) {
+  expect_at_most("suspended_node_count", static_cast<double>(suspended_nodes.size()), 0);
+}
+
 class FleetTest : public ::testing::TestWithParam<Workload> {
  protected:
   void start_load(double reservation_fraction) {
@@ -58,19 +58,15 @@ class FleetTest : public ::testing::TestWithParam<Workload> {
     load_.measure_for(700ms);
   }
 
-  void verify_worst_window(double target, std::optional<ExpectedFailure> failure = {}) {
-    expect_at_least("worst_window", load_.get_worst_window(), target, failure);
+  void verify_worst_window(double target) {
+    expect_at_least("worst_window", load_.get_worst_window(), target);
   }
 
-  void verify_utilization(std::optional<ExpectedFailure> failure = {}) {
-    expect_at_least("utilization", load_.get_utilization(), kUtilizationTarget, failure);
+  void verify_utilization() {
+    expect_at_least("utilization", load_.get_utilization(), kUtilizationTarget);
   }
 
-  static std::optional<ExpectedFailure> select_if_writing(ExpectedFailure failure) {
-    return GetParam() == Workload::kReads ? std::nullopt : std::optional(failure);
-  }
-
-  void verify_no_eviction() { EXPECT_TRUE(load_.get_suspended_nodes().empty()); }
+  void verify_no_eviction() { expect_no_suspension(load_.get_suspended_nodes()); }
 
   std::vector<TenantOptions> tenants_ = make_fleet(GetParam());
   TenantLoad load_{tenants_};
@@ -125,8 +121,7 @@ TEST_P(FleetTest, OversubscribedVolumesDegradeInProportion) {
              sum_device_iops(tenants_, reservations));
   load_.measure_for(700ms);
   load_.measure_for(2s);
-  verify_worst_window(kDisturbedWindowTarget / kReservationFraction,
-                      ExpectedFailure{.regression_limit = 0.55, .is_deterministic = false});
+  verify_worst_window(kDisturbedWindowTarget / kReservationFraction);
   verify_utilization();
   // Readers at depth 1 may do better, by avoiding the shards that limit the writers.
   const double first_fraction = load_.get_iops(0) / static_cast<double>(tenants_[0].paid_iops);
@@ -135,9 +130,7 @@ TEST_P(FleetTest, OversubscribedVolumesDegradeInProportion) {
     const double fraction = load_.get_iops(index) / static_cast<double>(tenants_[index].paid_iops);
     max_deviation = std::max(max_deviation, std::abs(fraction / first_fraction - 1));
   }
-  constexpr ExpectedFailure kUnequalReaders{.regression_limit = 0.2, .is_deterministic = false};
-  expect_at_most("max_deviation", max_deviation, 0.1,
-                 GetParam() == Workload::kReads ? std::optional(kUnequalReaders) : std::nullopt);
+  expect_at_most("max_deviation", max_deviation, 0.1);
   verify_no_eviction();
 }
 
@@ -175,7 +168,7 @@ TEST(OversubscribedRebuildTest, CatchUpTakesOnlyItsShare) {
   const double share = (count_copied_ios() - initial_count) / 20 / kDeviceIops;
   expect_at_most("catch_up_share", share, 0.105);
   // Each write takes three reads at the sources, which is twice the work of a copy.
-  EXPECT_GE(2 * share, 0.07);
+  expect_at_least("catch_up_work_share", 2 * share, 0.07);
 }
 
 TEST(OversubscribedRebuildTest, CatchUpBetweenEquallySlowDevicesSuspendsNoNode) {
@@ -186,7 +179,7 @@ TEST(OversubscribedRebuildTest, CatchUpBetweenEquallySlowDevicesSuspendsNoNode) 
   load.measure_for(20s);
   EXPECT_GT(load.get_cluster().check_redundancy().load.usage_by_node.at("storage6").copied_bytes,
             0);
-  EXPECT_TRUE(load.get_suspended_nodes().empty());
+  expect_no_suspension(load.get_suspended_nodes());
 }
 
 // A drive of 8 MiB/s takes 0.17 s for a unit of a full stripe. The paid rates need 13% of that
@@ -211,8 +204,7 @@ TEST(SlowDriveRebuildTest, WritersKeepTheirPaidRatesAfterTwoDrivesAreWiped) {
   const auto usage_by_node = cluster.check_redundancy().load.usage_by_node;
   EXPECT_GT(usage_by_node.at("storage0").copied_bytes + usage_by_node.at("storage1").copied_bytes,
             0);
-  expect_at_least("worst_window", load.get_worst_window(), kDisturbedWindowTarget,
-                  ExpectedFailure{.regression_limit = 0.4});
+  expect_at_least("worst_window", load.get_worst_window(), kDisturbedWindowTarget);
 }
 
 TEST_P(FleetTest, RebuildProgressesAndReservationsHold) {
@@ -222,12 +214,13 @@ TEST_P(FleetTest, RebuildProgressesAndReservationsHold) {
   load_.get_device(0).wipe_contents();
   cluster.start_server(cluster.get_servers()[0]);
   load_.measure_for(StripeClusterOptions().controller.replacement_delay);
-  verify_worst_window(kDisturbedWindowTarget, select_if_writing(kLowWindow));
+  expect_at_least("worst_window_before_rebuild", load_.get_worst_window(), kDisturbedWindowTarget);
   load_.measure_for(3s);
   verify_worst_window(kDisturbedWindowTarget);
-  verify_utilization(kLowUtilization);
-  EXPECT_GT(cluster.check_redundancy().load.usage_by_node.at("storage0").copied_bytes,
-            300 * kBlockSize);
+  verify_utilization();
+  expect_condition(
+      "copies_over_300_blocks",
+      cluster.check_redundancy().load.usage_by_node.at("storage0").copied_bytes > 300 * kBlockSize);
   for (Tenant& tenant : load_.get_tenants()) {
     tenant.stop_load();
   }
@@ -249,7 +242,7 @@ TEST_P(FleetTest, ReservationsRecoverWhenQuotaHalves) {
   load_.measure_for(1s);
   load_.set_total_quota(iops / 2);
   load_.measure_for(2s);
-  verify_worst_window(kDisturbedWindowTarget, select_if_writing(kLowWindow));
+  verify_worst_window(kDisturbedWindowTarget);
   verify_utilization();
 }
 
@@ -260,8 +253,8 @@ TEST_P(FleetTest, ReservationsHoldWhenStorageLinksSaturateBeforeDevices) {
   }
   load_.measure_for(1s);
   load_.measure_for(2s);
-  verify_worst_window(kSteadyWindowTarget, select_if_writing(kLowWindow));
-  verify_utilization(kLowUtilization);
+  verify_worst_window(kSteadyWindowTarget);
+  verify_utilization();
 }
 
 TEST_P(FleetTest, ReservationsHoldWhenHostLinkSaturatesBeforeDevices) {
@@ -269,8 +262,8 @@ TEST_P(FleetTest, ReservationsHoldWhenHostLinkSaturatesBeforeDevices) {
   load_.set_link_iops("host0", load_.sum_reservations().get_link_total() / 0.7);
   load_.measure_for(1s);
   load_.measure_for(2s);
-  verify_worst_window(kSteadyWindowTarget, select_if_writing(kLowWindow));
-  verify_utilization(select_if_writing(kLowUtilization));
+  verify_worst_window(kSteadyWindowTarget);
+  verify_utilization();
 }
 
 std::string get_workload_name(const ::testing::TestParamInfo<Workload>& test) {
@@ -298,9 +291,12 @@ TEST_P(WeightTest, SpareCapacityFollowsWeightsOfAnyScale) {
   load.measure_for(1s);
   load.measure_for(2s);
   const double unit_iops = (load.get_iops(0) + load.get_iops(1) + load.get_iops(2) - 3000) / 7;
+  double max_deviation = 0;
   for (std::size_t index = 0; index < tenants.size(); ++index) {
-    EXPECT_NEAR((load.get_iops(index) - 1000) / unit_iops / (1 << index), 1, 0.1);
+    max_deviation = std::max(
+        max_deviation, std::abs((load.get_iops(index) - 1000) / unit_iops / (1 << index) - 1));
   }
+  expect_at_most("max_deviation", max_deviation, 0.1);
   expect_at_least("utilization", load.get_utilization(), kUtilizationTarget);
 }
 
@@ -308,44 +304,30 @@ INSTANTIATE_TEST_SUITE_P(RateControl, WeightTest,
                          ::testing::Combine(::testing::Values(1, 1'000'000'000),
                                             ::testing::Bool()));
 
-// The mixed load of ReservationsHoldWhileOneNodeHasHalfItsSpeed.
-TEST(RateControlTest, DrivesAreUtilizedWhileOneNodeHasHalfItsSpeedWithOtherSeed) {
-  TenantLoad load(make_fleet(Workload::kMixed), /*seed=*/9);
-  const double capacity_iops = load.sum_reservations().get_total() / 0.42;
-  load.set_total_iops(capacity_iops);
-  load.measure_for(700ms);
-  load.set_node_iops(0, capacity_iops / TenantLoad::kNodeCount / 2);
-  load.measure_for(2s);
-  expect_at_least("utilization", load.get_utilization(), kUtilizationTarget,
-                  ExpectedFailure{.regression_limit = 0.83, .is_deterministic = false});
-}
-
 // With about one seed in 25, a writer's rounds slip behind those of the others.
 TEST(RateControlTest, OversubscribedWritersKeepTheirShareInEveryWindow) {
   constexpr double kReservationFraction = 1.4;
-  TenantLoad load(make_fleet(Workload::kWrites), /*seed=*/70);
+  TenantLoad load(make_fleet(Workload::kWrites));
   load.set_total_iops(sum_device_iops(make_fleet(Workload::kWrites), load.sum_reservations()) /
                       kReservationFraction);
   load.get_cluster().get_simulator().run_for(2s);
   load.measure_for(2s);
   expect_at_least("worst_window", load.get_worst_window() * kReservationFraction,
-                  kDisturbedWindowTarget,
-                  ExpectedFailure{.regression_limit = 0.8, .is_deterministic = false});
+                  kDisturbedWindowTarget);
 }
 
 TEST(RateControlTest, ReservationsHoldWhileAQuotaIsLearned) {
   TenantLoad load(make_fleet(Workload::kReads));
   load.set_total_quota(load.sum_reservations().get_larger() / 0.7);
   load.measure_for(1s);
-  expect_at_least("worst_window", load.get_worst_window(), kDisturbedWindowTarget,
-                  ExpectedFailure{.regression_limit = 0.5});
+  expect_at_least("worst_window", load.get_worst_window(), kDisturbedWindowTarget);
 }
 
 TEST(RateControlTest, SingleVolumeWithLowestRateUsesIdleBackend) {
   TenantLoad load(std::vector{TenantOptions{.paid_iops = 1, .weight = 1, .read_depth = 512}});
   load.set_total_iops(20'000);
   load.measure_for(2s);
-  EXPECT_GE(load.get_iops(0), 0.9 * 20'000);
+  expect_at_least("utilization", load.get_iops(0) / 20'000, kUtilizationTarget);
 }
 
 TEST(RateControlTest, QueueDepthGrowsForParallelDeviceWithHighLatency) {
@@ -366,13 +348,15 @@ TEST(RateControlTest, UrgentDestageTakesMostOfReservationFromReads) {
        {.weight = 1'000'000, .read_depth = 256}});
   load.set_total_iops(15'000);
   load.measure_for(2700ms);
-  EXPECT_GE(load.get_tenants()[0].get_write_count(), 0.8 * 3 * 2000);
-  RecordProperty("urgent_write_count", fmt::to_string(load.get_tenants()[0].get_write_count()));
-  EXPECT_LE(load.get_tenants()[1].get_write_count(), 0.3 * 3 * 2000);
+  const auto get_write_share = [&](std::size_t index) {
+    return static_cast<double>(load.get_tenants()[index].get_write_count()) / (3 * 2000);
+  };
+  expect_at_least("urgent_write_share", get_write_share(0), 0.8);
+  expect_at_most("other_write_share", get_write_share(1), 0.3);
   for (const std::size_t index : {0U, 1U}) {
     expect_at_least(fmt::format("paid_share{}", index), load.get_iops(index) / 2000,
                     kSteadyWindowTarget);
-    EXPECT_LE(load.get_iops(index), 2300);
+    expect_at_most(fmt::format("iops{}", index), load.get_iops(index), 2300);
   }
 }
 
@@ -383,12 +367,12 @@ TEST(RateControlTest, ReservationsHoldWhenFarHeavierVolumeStopsAndRateChanges) {
   load.measure_for(1s);
   load.get_tenants()[0].set_rate(8000, 1);
   load.measure_for(1s);
-  EXPECT_NEAR(load.get_iops(0), 8000, 800);
+  expect_at_most("changed_rate_error", std::abs(load.get_iops(0) / 8000 - 1), 0.1);
   load.get_tenants()[1].stop_load();
   load.measure_for(1s);
-  EXPECT_GE(load.get_iops(0), 7600);
+  expect_at_least("iops_after_stop", load.get_iops(0), 7600);
   load.measure_for(1s);
-  EXPECT_GE(load.get_utilization(), 0.9);
+  expect_at_least("utilization", load.get_utilization(), kUtilizationTarget);
 }
 
 TEST(RateControlTest, VerySlowNodeDoesNotLimitEveryVolume) {
@@ -434,7 +418,7 @@ class PauseTest : public ::testing::TestWithParam<int> {
 };
 
 TEST_P(PauseTest, PausedHostSuspendsNoNode) {
-  EXPECT_EQ(run_pauses(load_.get_host(0).loop), std::set<std::string>());
+  expect_no_suspension(run_pauses(load_.get_host(0).loop));
 }
 
 TEST_P(PauseTest, PausedStorageNodeSuspendsNoOtherNode) {
@@ -443,7 +427,7 @@ TEST_P(PauseTest, PausedStorageNodeSuspendsNoOtherNode) {
   if (GetParam() >= 500) {
     nodes.erase("storage0");
   }
-  EXPECT_EQ(nodes, std::set<std::string>());
+  expect_no_suspension(nodes);
 }
 
 INSTANTIATE_TEST_SUITE_P(Milliseconds, PauseTest, ::testing::Values(50, 150, 600, 3000),

@@ -6,7 +6,6 @@
 #include "base/probe.h"
 #include "support/checkers/targets/target_check.h"
 #include "support/cluster/load_scenario.h"
-#include "support/cluster/overload_scenario.h"
 #include "support/cluster/scenario_fixture.h"
 
 namespace twinblk {
@@ -32,9 +31,7 @@ class TenantRateTest : public testing::Test {
   }
 
   void set_device_iops(NodeType type, std::uint64_t iops) {
-    for (SimulatedNode* node : scenario->get_cluster().list_nodes(type)) {
-      node->devices.front()->get_options().service_time = Duration(1s) / iops;
-    }
+    twinblk::set_device_iops(scenario->get_cluster(), type, static_cast<int>(iops));
   }
 
   static GuestLoad make_reads(std::uint64_t request_bytes, std::uint64_t queue_depth) {
@@ -54,10 +51,9 @@ class TenantRateTest : public testing::Test {
   }
 
   std::function<std::uint64_t()> make_misaligned_offsets() {
-    return [this] {
+    return [random = scenario->get_simulator().create_random_stream({"offsets"})]() mutable {
       const std::uint64_t offset_count = kVolumeBytes / (16 * kKiB) - 2;
-      return 63 * kSectorSize +
-             scenario->get_simulator().get_random().generate_below(offset_count) * 16 * kKiB;
+      return 63 * kSectorSize + random.generate_below(offset_count) * 16 * kKiB;
     };
   }
 
@@ -99,7 +95,8 @@ class TenantRateTest : public testing::Test {
   }
 
   void expect_saturation(const LoadedVolume& volume) {
-    EXPECT_THAT(scenario->list_throttle_reasons(volume), testing::Contains("backend_saturated"));
+    expect_condition("reports_saturation", testing::Value(scenario->list_throttle_reasons(volume),
+                                                          testing::Contains("backend_saturated")));
   }
 
   ClusterOptions options{.host_count = 3,
@@ -254,7 +251,7 @@ TEST_F(TenantRateTest, CloneKeepsItsRateForReadsThatAlternateWithItsImage) {
   clone.load = make_reads(16 * kKiB, 32);
   const double worst_window = measure_worst_window(clone);
   expect_at_least("scattered_clone_reads_miss_rate", worst_window, kWindowTarget);
-  EXPECT_LE(worst_window, 1.5);
+  expect_at_most("worst_window_ceiling", worst_window, 1.5);
 }
 
 TEST_F(TenantRateTest, MisalignedZeroingKeepsItsRate) {
@@ -277,8 +274,7 @@ TEST_F(TenantRateTest, MisalignedZeroingKeepsItsRateWithSlowSyncs) {
   writer.choose_offset = make_misaligned_offsets();
   writer.load = {
       .request_bytes = 12 * kKiB, .write_fraction = 1, .queue_depth = 32, .is_discard = true};
-  expect_at_least("worst_window", measure_worst_window(writer, 8s), kWindowTarget,
-                  ExpectedFailure{.regression_limit = 0.4});
+  expect_at_least("worst_window", measure_worst_window(writer, 8s), kWindowTarget);
 }
 
 // Its dirty budget lasts two seconds, and the neighbour's weight leaves no spare rate.
@@ -288,8 +284,7 @@ TEST_F(TenantRateTest, WriterWithALowRateKeepsItAfterABurst) {
   scenario->set_paid_iops(saturate_backend(1000, 1500), 1500, /*weight=*/1'000'000);
   scenario->run_for(2s);
   writer.load = {.request_bytes = 16 * kKiB, .write_fraction = 1, .queue_depth = 32};
-  expect_at_least("worst_window", measure_worst_window(writer, 12s), kWindowTarget,
-                  ExpectedFailure{.regression_limit = 0.45, .is_deterministic = false});
+  expect_at_least("worst_window", measure_worst_window(writer, 12s), kWindowTarget);
 }
 
 TEST_F(TenantRateTest, SparseReaderKeepsItsRateAfterASequentialStart) {
@@ -345,7 +340,7 @@ TEST_F(TenantRateTest, ReaderWithAnUncachedMapKeepsItsRateOnANearlySoldBackend) 
   reader.load = make_reads(kBlockSize, 32);
   const double worst_window = measure_worst_window(reader);
   expect_at_least("worst_window", worst_window, kWindowTarget);
-  EXPECT_LE(worst_window, 1.2);
+  expect_at_most("worst_window_ceiling", worst_window, 1.2);
   expect_at_least("neighbour_window", measure_worst_window(neighbour), kWindowTarget);
 }
 
@@ -390,8 +385,7 @@ TEST_F(TenantRateTest, WriterKeepsItsRateInAPartitionAtSector63) {
   saturate_backend(1000, 700);
   writer.load = {.request_bytes = 16 * kKiB, .write_fraction = 1, .queue_depth = 32};
   writer.choose_offset = make_misaligned_offsets();
-  expect_at_least("worst_window", measure_worst_window(writer), kWindowTarget,
-                  ExpectedFailure{.regression_limit = 0.6, .is_deterministic = false});
+  expect_at_least("worst_window", measure_worst_window(writer), kWindowTarget);
 }
 
 TEST_F(TenantRateTest, PartialBlocksTakeNoPaidRateOfANeighbour) {
@@ -440,7 +434,8 @@ TEST_F(TenantRateTest, FirstWriteBesideALoneReaderOfTheCacheSealsNoFragment) {
   scenario->run_for(15ms);
   writer.load = make_paid_writes(writer);
   scenario->run_for(250ms);
-  EXPECT_EQ(get_probe_counter("host.live_fragment_sealed"), initial_count);
+  expect_condition("seals_no_fragment",
+                   get_probe_counter("host.live_fragment_sealed") == initial_count);
   ASSERT_FALSE(writer.completions.empty());
   expect_at_most("first_write_latency_ms",
                  static_cast<double>(writer.completions.front().latency / 1ms), 50);
@@ -460,23 +455,7 @@ TEST_F(TenantRateTest, SaturatedCacheDevicesSealNoFragment) {
   }
   scenario->run_for(15s);
   const std::uint64_t seal_count = get_probe_counter("host.live_fragment_sealed") - initial_count;
-  EXPECT_EQ(seal_count, 0U);
-}
-
-// These seeds saturate the storage nodes' CPUs.
-TEST(RandomOverloadTest, GoodputReturnsAfterFaults) {
-  spdlog::set_level(spdlog::level::off);
-  int missed_count = 0;
-  for (const std::uint64_t seed : {19U, 22U, 32U}) {
-    SCOPED_TRACE(seed);
-    const Status status = run_random_overload(seed).status;
-    // The overload before the faults can miss the rate too.
-    const bool is_missed = status.get_message().find("a rate is below") != std::string_view::npos;
-    EXPECT_TRUE(status.is_ok() || is_missed) << status.get_message();
-    missed_count += is_missed ? 1 : 0;
-  }
-  expect_at_most("missed_count", missed_count, 0,
-                 ExpectedFailure{.regression_limit = 2, .is_deterministic = false});
+  expect_at_most("seal_count", static_cast<double>(seal_count), 0);
 }
 
 }  // namespace

@@ -51,9 +51,11 @@ class StormTest : public testing::Test {
     }
     set_mover_load({.request_bytes = 16 * kKiB, .write_fraction = 1, .queue_depth = 4});
     scenario->run_for(2s);
-    EXPECT_GE(find_worst_window(bystanders, scenario->run_for(2s)), kWindowTarget);
+    expect_at_least("initial_window", find_worst_window(bystanders, scenario->run_for(2s)),
+                    kWindowTarget);
     EXPECT_GT(get_status().dirty_bytes(), 16 * kMiB);
-    EXPECT_GT(get_status().saturated_shard_count(), 0);
+    expect_at_least("saturated_shard_count",
+                    static_cast<double>(get_status().saturated_shard_count()), 1);
     start_time = scenario->get_simulator().get_elapsed_time();
   }
 
@@ -103,7 +105,8 @@ class StormTest : public testing::Test {
 
   double measure_bystanders() {
     const TimeInterval interval = scenario->run_for(6s);
-    EXPECT_GT(find_worst_window(movers, {interval.end_time - 2s, interval.end_time}), 0);
+    expect_condition("movers_progress",
+                     find_worst_window(movers, {interval.end_time - 2s, interval.end_time}) > 0);
     EXPECT_TRUE(scenario->get_cluster().get_violation().is_ok());
     return find_worst_window(bystanders, {start_time, interval.end_time});
   }
@@ -138,8 +141,7 @@ TEST_F(StormTest, LostRackWithBacklogsSparesBystanders) {
 TEST_F(StormTest, LostRackSparesBystandersOnSlowCpus) {
   options.host_cpu = options.storage_cpu =
       CpuModel{.event_time = 60us, .message_time = 30us, .kib_time = 12us};
-  expect_at_least("worst_window", measure_rack_loss(), kWindowTarget,
-                  ExpectedFailure{.regression_limit = 0.65, .is_deterministic = false});
+  expect_at_least("worst_window", measure_rack_loss(), kWindowTarget);
 }
 
 TEST_F(StormTest, ColdBootsSpareBystanders) {
@@ -173,8 +175,7 @@ TEST_F(StormTest, HostServesThePaidRatesThatItHasAccepted) {
     movers.push_back(&scenario->add_volume("host0", kMiB, 20'000));
   }
   set_mover_load({.queue_depth = 32, .requests_per_second = 20'000});
-  expect_at_least("worst_window", find_worst_window(movers, scenario->run_for(2s)), kWindowTarget,
-                  ExpectedFailure{.regression_limit = 0.1});
+  expect_at_least("worst_window", find_worst_window(movers, scenario->run_for(2s)), kWindowTarget);
 }
 
 // The volumes of `twinblk bench` at a tenth of their rates. The CPU model is calibrated to the real
@@ -210,10 +211,8 @@ TEST_F(StormTest, FullHostKeepsItsRatesDuringCollection) {
                   compute_goodput(movers, scenario->run_for(2s)) / kTotalPaidIops, 0.95);
   scenario->run_for(2s);
   const TimeInterval interval = scenario->run_for(8s);
-  expect_at_least("served_fraction", compute_goodput(movers, interval) / kTotalPaidIops, 0.98,
-                  ExpectedFailure{.regression_limit = 0.8});
-  expect_at_least("worst_window", find_worst_window(movers, interval), kWindowTarget,
-                  ExpectedFailure{.regression_limit = 0.15});
+  expect_at_least("served_fraction", compute_goodput(movers, interval) / kTotalPaidIops, 0.98);
+  expect_at_least("worst_window", find_worst_window(movers, interval), kWindowTarget);
 }
 
 TEST_F(StormTest, CpuShortfallIsSharedByPaidRate) {
@@ -228,21 +227,27 @@ TEST_F(StormTest, CpuShortfallIsSharedByPaidRate) {
   scenario->run_for(1s);
   const TimeInterval interval = scenario->run_for(2s);
   const double served_fraction = compute_goodput(movers, interval) / 20'000;
-  RecordProperty("served_fraction", fmt::format("{:.3f}", served_fraction));
+  // The shares are relative to served_fraction, so slower code must not lower it unnoticed.
+  constexpr double kReferenceServedFraction = 0.225;
+  expect_at_least("served_fraction", served_fraction, 0.9 * kReferenceServedFraction);
   ASSERT_LT(served_fraction, kWindowTarget);
   expect_at_least("worst_share", find_worst_window(movers, interval) / served_fraction,
                   kWindowTarget);
-  EXPECT_THAT(scenario->list_throttle_reasons(*movers.front()),
-              testing::Contains("host_oversubscribed"));
-  EXPECT_THAT(get_status().warnings(),
-              testing::Contains(testing::HasSubstr("host0 lacks the CPU time")));
+  expect_condition("volume_reports_host",
+                   testing::Value(scenario->list_throttle_reasons(*movers.front()),
+                                  testing::Contains("host_oversubscribed")));
+  expect_condition(
+      "status_reports_host",
+      testing::Value(get_status().warnings(),
+                     testing::Contains(testing::HasSubstr("host0 lacks the CPU time"))));
 
   movers[0]->load.queue_depth = movers[1]->load.queue_depth = movers[2]->load.queue_depth = 0;
   scenario->run_for(2s);
   expect_at_least("recovered_window", find_worst_window({&movers[3], 1}, scenario->run_for(1s)),
                   kWindowTarget);
-  EXPECT_THAT(scenario->list_throttle_reasons(*movers.back()),
-              testing::Not(testing::Contains("host_oversubscribed")));
+  expect_condition("report_ends",
+                   testing::Value(scenario->list_throttle_reasons(*movers.back()),
+                                  testing::Not(testing::Contains("host_oversubscribed"))));
 }
 
 TEST_F(StormTest, OversubscriptionIsReportedDespiteSlowSyncs) {
@@ -270,10 +275,10 @@ TEST_F(StormTest, OversubscriptionByAReaderWithAShortQueueIsReportedUntilItsRate
   set_mover_load({.write_fraction = 0, .queue_depth = 24});
   scenario->run_for(3s);
   ASSERT_LT(find_worst_window(movers, scenario->run_for(2s)), kWindowTarget);
-  EXPECT_EQ(sample_oversubscription(100ms), 1);
+  expect_at_least("reported_fraction", sample_oversubscription(100ms), 1);
   scenario->set_paid_iops(*movers.front(), 2700);
   scenario->run_for(2s);
-  EXPECT_EQ(sample_oversubscription(100ms), 0);
+  expect_at_most("false_report_fraction", sample_oversubscription(100ms), 0);
 }
 
 TEST_F(StormTest, WriterThatGetsItsRateNearTheCapacityIsNotReportedAsOversubscribed) {
@@ -295,8 +300,8 @@ TEST_F(StormTest, WriterThatGetsItsRateNearTheCapacityIsNotReportedAsOversubscri
     const bool has_rate = find_worst_window(movers, {end_time - 3s, end_time}) >= kWindowTarget;
     false_report_count += get_status().is_oversubscribed() && has_rate ? 1 : 0;
   }
-  expect_at_most("false_report_fraction", static_cast<double>(false_report_count) / kSampleCount, 0,
-                 ExpectedFailure{.regression_limit = 0.5, .is_deterministic = false});
+  expect_at_most("false_report_fraction", static_cast<double>(false_report_count) / kSampleCount,
+                 0);
 }
 
 // No drive has a fault, but units wait in the drives' queues. The cluster has 24 groups.
@@ -320,8 +325,7 @@ TEST_F(StormTest, SaturatedDrivesDegradeNoGroup) {
       }
     }
   }
-  expect_at_most("mean_degraded_group_count", group_count_sum / kSampleCount, 0,
-                 ExpectedFailure{.regression_limit = 10, .is_deterministic = false});
+  expect_at_most("mean_degraded_group_count", group_count_sum / kSampleCount, 0);
 }
 
 TEST_F(StormTest, ReportedCapacityIsNearWhatAnOverwriterGets) {
@@ -344,10 +348,9 @@ TEST_F(StormTest, ReportedCapacityIsNearWhatAnOverwriterGets) {
   const double utilization =
       std::chrono::duration<double>(counters.service_time - initial_busy_time) / 30s;
   expect_at_most("busy_capacity_error", std::abs(capacity_iops * utilization / device_iops - 1),
-                 0.15, ExpectedFailure{.regression_limit = 0.5, .is_deterministic = false});
+                 0.15);
   // The busiest device limits the writer, so it cannot use the whole sum.
-  expect_at_most("capacity_error", std::abs(capacity_iops / device_iops - 1), 0.09,
-                 ExpectedFailure{.regression_limit = 0.6});
+  expect_at_most("capacity_error", std::abs(capacity_iops / device_iops - 1), 0.09);
 }
 
 TEST_F(StormTest, HostThatServesEveryPaidRateIsNotReportedAsSaturated) {
@@ -360,11 +363,13 @@ TEST_F(StormTest, HostThatServesEveryPaidRateIsNotReportedAsSaturated) {
   set_mover_load({.queue_depth = 64, .requests_per_second = kIops});
   scenario->run_for(2s);
   int report_count = 0;
+  double worst_window = 1;
   for (const LoadedVolume* volume : movers) {
-    ASSERT_GE(find_worst_window(movers, scenario->run_for(1s)), kWindowTarget);
+    worst_window = std::min(worst_window, find_worst_window(movers, scenario->run_for(1s)));
     report_count += static_cast<int>(
         std::ranges::count(scenario->list_throttle_reasons(*volume), "host_saturated"));
   }
+  expect_at_least("worst_window", worst_window, kWindowTarget);
   expect_at_most("report_count", report_count, 0);
 }
 

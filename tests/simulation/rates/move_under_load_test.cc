@@ -46,7 +46,7 @@ class BusyGuest final : public Export {
   Future<> issue_requests(bool is_write) {
     const Buffer data = Buffer::allocate_zeroed(kBlockSize);
     while (true) {
-      const std::uint64_t offset = loop_.generate_random() % kVolumeBytes / kBlockSize * kBlockSize;
+      const std::uint64_t offset = random_.generate() % kVolumeBytes / kBlockSize * kBlockSize;
       Status status;
       if (is_write) {
         status = co_await volume_.write(offset, data);
@@ -69,6 +69,7 @@ class BusyGuest final : public Export {
   EventLoop& loop_;
   BlockVolume& volume_;
   Completions& completions_;
+  RandomStream random_ = simulator_.create_random_stream({"guest"});
   TaskSet tasks_;
 };
 
@@ -95,8 +96,6 @@ double find_worst_window(const std::vector<Duration>& times, Duration start_time
 
 class MoveUnderLoadTest : public testing::Test {
  protected:
-  explicit MoveUnderLoadTest(std::uint64_t seed = get_test_seed()) : simulator_(seed) {}
-
   static void SetUpTestSuite() {
     spdlog::set_level(spdlog::level::off);
     spdlog::cfg::load_env_levels();
@@ -142,9 +141,10 @@ class MoveUnderLoadTest : public testing::Test {
     const auto volume = simulator_.run_until_ready(
         cluster_.call_manager_with_retries(&Manager::show_volume, request, 20s));
     ASSERT_OK(volume.get_status());
-    ASSERT_TRUE(std::ranges::any_of(volume->throttle_reasons(), [](const std::string& reason) {
-      return reason == "backend_saturated" || reason == "backend_oversubscribed";
-    }));
+    expect_condition("reports_saturation",
+                     std::ranges::any_of(volume->throttle_reasons(), [](const std::string& reason) {
+                       return reason == "backend_saturated" || reason == "backend_oversubscribed";
+                     }));
   }
 
   double measure_recovery_from_stall() {
@@ -164,7 +164,7 @@ class MoveUnderLoadTest : public testing::Test {
     return worst_window;
   }
 
-  Simulator simulator_;
+  Simulator simulator_{get_test_seed()};
   SimulationLogScope log_scope_{simulator_};
   std::map<std::string, Completions> completions_;
   SimulatedCluster cluster_{simulator_,
@@ -210,15 +210,6 @@ TEST_F(MoveUnderLoadTest, WritesOfMovedVolumeAndItsNeighboursContinue) {
 
 TEST_F(MoveUnderLoadTest, WritesRecoverAfterStalledDestageHasFilledTheBudgets) {
   // Half of the guest's loops write.
-  expect_at_least("worst_write_window", measure_recovery_from_stall(), 0.5);
-}
-
-class MoveUnderLoadOtherSeedTest : public MoveUnderLoadTest {
- protected:
-  MoveUnderLoadOtherSeedTest() : MoveUnderLoadTest(/*seed=*/16) {}
-};
-
-TEST_F(MoveUnderLoadOtherSeedTest, WritesRecoverAfterStalledDestageHasFilledTheBudgets) {
   expect_at_least("worst_write_window", measure_recovery_from_stall(), 0.5);
 }
 

@@ -1,8 +1,7 @@
 #include "tenant_load.h"
 
-#include <gtest/gtest.h>
-
 #include "backend/client/store_pacer.h"
+#include "support/simulator/environment.h"
 
 namespace twinblk::stripe::testing {
 namespace {
@@ -74,7 +73,7 @@ void Tenant::record_ios(std::uint64_t count, Duration start_time) {
 
 Future<> Tenant::read_continuously() {
   while (!is_stopped_) {
-    const std::uint64_t random = host_.loop.generate_random();
+    const std::uint64_t random = random_.generate();
     const auto page = static_cast<std::uint32_t>(random / kReadStripeCount % kReadStripePageCount);
     const StorePacer::GuestRead guest_read(store_->get_pacer(), {page, 1});
     auto read = store_->read_pages(read_stripes_[random % read_stripes_.size()],
@@ -123,10 +122,9 @@ double Tenant::get_worst_window(Duration start_time, Duration end_time) const {
   return iops / static_cast<double>(options_.paid_iops);
 }
 
-TenantLoad::TenantLoad(const std::vector<TenantOptions>& tenants, std::uint64_t seed)
-    : cluster_({.seed = seed + static_cast<std::uint64_t>(GTEST_FLAG_GET(random_seed)),
-                .server_count = kNodeCount,
-                .drive_size_bytes = 16 * kGiB}) {
+TenantLoad::TenantLoad(const std::vector<TenantOptions>& tenants)
+    : cluster_(
+          {.seed = get_test_seed(), .server_count = kNodeCount, .drive_size_bytes = 16 * kGiB}) {
   for (std::size_t index = 0; index < kNodeCount; ++index) {
     get_device(index).get_options().is_zero_elided = true;
   }

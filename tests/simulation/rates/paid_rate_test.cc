@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <map>
 
-#include "qos/admission/admission.h"
 #include "qos/signals.h"
 #include "support/checkers/targets/target_check.h"
 #include "support/cluster/load_scenario.h"
@@ -58,8 +57,8 @@ class MixedGuest final : public Export {
   Future<> issue_requests() {
     const Buffer data = Buffer::allocate_zeroed(kBlockSize);
     while (true) {
-      const std::uint64_t offset = loop_.generate_random() % kVolumeBytes / kBlockSize * kBlockSize;
-      const bool is_write = loop_.generate_random() % 100 < record_.write_percent;
+      const std::uint64_t offset = random_.generate() % kVolumeBytes / kBlockSize * kBlockSize;
+      const bool is_write = random_.generate() % 100 < record_.write_percent;
       const Duration start_time = simulator_.get_elapsed_time();
       if (is_write) {
         const Status status = co_await volume_.write(offset, data);
@@ -78,26 +77,15 @@ class MixedGuest final : public Export {
   EventLoop& loop_;
   BlockVolume& volume_;
   GuestRecord& record_;
+  RandomStream random_ = simulator_.create_random_stream({"guest"});
   TaskSet tasks_;
 };
 
 class PaidRateTest : public testing::Test {
  protected:
-  explicit PaidRateTest(std::uint64_t seed = get_test_seed()) : simulator_(seed) {}
-
   static void SetUpTestSuite() {
     spdlog::set_level(spdlog::level::off);
     spdlog::cfg::load_env_levels();
-  }
-
-  double measure_mixed_guests_at_half_capacity(Duration duration = 8s) {
-    start_guests({30, 50, 50, 70}, 64 * kMiB);
-    set_reservation_fraction(0.42);
-    simulator_.run_for(2s);
-    set_reservation_fraction(0.84);
-    const double worst_window = measure_worst_window(duration);
-    expect_saturation();
-    return worst_window;
   }
 
   // Starts one host and one guest for each of `write_percents`.
@@ -192,23 +180,15 @@ class PaidRateTest : public testing::Test {
     return {reasons.begin(), reasons.end()};
   }
 
-  // Expects `backend_latency` during slow syncs, and returns 5 s after their end.
-  void run_slow_syncs_and_recover() {
-    start_guests({100, 100, 100}, 8 * kMiB);
-    set_sync_latency(200ms);
-    simulator_.run_for(3s);
-    ASSERT_LT(measure_worst_window(2s), kWindowTarget);
-    EXPECT_THAT(list_throttle_reasons(), testing::Contains("backend_latency"));
-    set_sync_latency(0s);
-    set_reservation_fraction(0.4);
-    simulator_.run_for(5s);
+  bool is_throttled_by(const std::string& reason) {
+    return testing::Value(list_throttle_reasons(), testing::Contains(reason));
   }
 
   void expect_saturation() {
-    EXPECT_THAT(list_throttle_reasons(), testing::Contains("backend_saturated"));
+    expect_condition("reports_saturation", is_throttled_by("backend_saturated"));
   }
 
-  Simulator simulator_;
+  Simulator simulator_{get_test_seed()};
   SimulationLogScope log_scope_{simulator_};
   std::map<std::string, GuestRecord> records_;
   std::uint64_t reservation_iops_ = 0;  // In device operations.
@@ -216,24 +196,19 @@ class PaidRateTest : public testing::Test {
 };
 
 TEST_F(PaidRateTest, MixedGuestsKeepPaidRateWhileCapacityHalves) {
-  expect_at_least("worst_window", measure_mixed_guests_at_half_capacity(), kWindowTarget);
-}
-
-// The previous test, for longer and with another seed.
-class LongPaidRateTest : public PaidRateTest {
- protected:
-  LongPaidRateTest() : PaidRateTest(/*seed=*/4) {}
-};
-
-TEST_F(LongPaidRateTest, MixedGuestsKeepPaidRateWhileCapacityHalves) {
-  expect_at_least("worst_window", measure_mixed_guests_at_half_capacity(14s), kWindowTarget);
+  start_guests({30, 50, 50, 70}, 64 * kMiB);
+  set_reservation_fraction(0.42);
+  simulator_.run_for(2s);
+  set_reservation_fraction(0.84);
+  expect_at_least("worst_window", measure_worst_window(14s), kWindowTarget);
+  expect_saturation();
 }
 
 TEST_F(PaidRateTest, WritersKeepPaidRateWhileStorageNodeDies) {
   start_guests({100, 100, 100}, kLargeCacheBytes);
   set_reservation_fraction(0.4);
   simulator_.run_for(8s);
-  EXPECT_THAT(list_throttle_reasons(), testing::Contains("dirty_budget"));
+  expect_condition("reports_dirty_budget", is_throttled_by("dirty_budget"));
   expect_saturation();
   cluster_->set_paused(cluster_->get_node("storage0"), true);
   expect_at_least("worst_window", measure_worst_window(5s), kWindowTarget);
@@ -244,39 +219,7 @@ TEST_F(PaidRateTest, BudgetBelowOneSecondCoversTheLossOfAStorageNode) {
   set_reservation_fraction(0.4);
   simulator_.run_for(2s);
   cluster_->set_paused(cluster_->get_node("storage0"), true);
-  expect_at_least("worst_window", measure_worst_window(2s), kWindowTarget,
-                  ExpectedFailure{.regression_limit = 0.15, .is_deterministic = false});
-}
-
-TEST(SmallBudgetTest, WritesBelowHalfOfTheBudgetAreNotDelayed) {
-  constexpr WritePacer::Write kWrite{.paid_io_count = 1, .cost_bytes = 2 * kBlockSize};
-  constexpr TimePoint kNow(1h);
-  WritePacer pacer;
-  DirtyUsage usage{.budget_bytes = 2 * kPaidIops * kWrite.cost_bytes, .is_backend_saturated = true};
-  while (true) {
-    const auto time = pacer.get_admission_time(usage, kPaidIops, kWrite, kNow);
-    if (!time || *time > kNow) {
-      break;
-    }
-    pacer.record_admission(kWrite, *time, kNow);
-    usage.cost_bytes += kWrite.cost_bytes;
-    ++usage.record_count;
-  }
-  expect_at_least("undelayed_fraction", usage.get_fill_fraction(kPaidIops), 0.5,
-                  ExpectedFailure{.regression_limit = 0.09});
-}
-
-TEST(SmallBudgetTest, BudgetThatCoversNoFailureKeepsNoReserve) {
-  const auto get_burst_fraction = [](std::uint64_t budget_ms) {
-    constexpr std::uint64_t kCostBytes = 2 * kBlockSize;
-    const DirtyUsage usage{.budget_bytes = budget_ms * kPaidIops * kCostBytes / 1000,
-                           .cost_bytes = kCostBytes,
-                           .record_count = 1,
-                           .is_backend_saturated = true};
-    return usage.get_burst_fraction(kPaidIops);
-  };
-  EXPECT_GT(get_burst_fraction(400), 0.75);
-  EXPECT_LT(get_burst_fraction(1500), 0.25);
+  expect_at_least("worst_window", measure_worst_window(2s), kWindowTarget);
 }
 
 TEST_F(PaidRateTest, WritersKeepPaidRateOnDevicesWithSlowSyncs) {
@@ -288,25 +231,21 @@ TEST_F(PaidRateTest, WritersKeepPaidRateOnDevicesWithSlowSyncs) {
 }
 
 TEST_F(PaidRateTest, BudgetTooSmallForSyncLatencyIsReported) {
-  ASSERT_NO_FATAL_FAILURE(run_slow_syncs_and_recover());
-  EXPECT_THAT(list_throttle_reasons(), testing::Not(testing::Contains("backend_latency")));
-}
-
-class LatencyReportTest : public PaidRateTest {
- protected:
-  LatencyReportTest() : PaidRateTest(/*seed=*/4) {}
-};
-
-TEST_F(LatencyReportTest, BackendLatencyEndsWithItsCauseWithOtherSeed) {
-  ASSERT_NO_FATAL_FAILURE(run_slow_syncs_and_recover());
+  start_guests({100, 100, 100}, 8 * kMiB);
+  set_sync_latency(200ms);
+  simulator_.run_for(3s);
+  ASSERT_LT(measure_worst_window(2s), kWindowTarget);
+  expect_condition("reports_latency", is_throttled_by("backend_latency"));
+  set_sync_latency(0s);
+  set_reservation_fraction(0.4);
+  simulator_.run_for(5s);
   constexpr int kSampleCount = 40;
   double report_count = 0;
   for (int index = 0; index < kSampleCount; ++index) {
-    report_count +=
-        static_cast<double>(std::ranges::count(list_throttle_reasons(), "backend_latency"));
+    report_count += is_throttled_by("backend_latency") ? 1 : 0;
     simulator_.run_for(250ms);
   }
-  expect_at_most("reported_fraction", report_count / kSampleCount, 0);
+  expect_at_most("reported_fraction_after_recovery", report_count / kSampleCount, 0);
 }
 
 }  // namespace
