@@ -4,6 +4,7 @@
 The first line has the counts of passed tests, failed tests and expected failures. Each further line
 starts with its type:
   expected  a missed target of tests/support/checkers/targets/target_check.h, or pytest's xfail
+  improved  a figure of scripts/rate_tests.py that is better than its baseline
   failed    the name and duration of a failed test
   error     one of the first error lines of that test
 """
@@ -15,9 +16,11 @@ from xml.etree import ElementTree
 MAX_ERROR_LINE_COUNT = 8
 MAX_LINE_LENGTH = 400
 EXPECTED_FAILURE_PATTERN = re.compile(r"^EXPECTED FAILURE: (.*)", re.MULTILINE)
+IMPROVEMENT_PATTERN = re.compile(r"^IMPROVEMENT: (.*)", re.MULTILINE)
 PYTEST_FRAME_PATTERN = re.compile(r"^(?:tests/[\w/]+/)(\S+\.py:\d+): in ", re.MULTILINE)
 NATIVE_ERROR_PATTERN = re.compile(
-    r"^.*(?:: Failure$|CHECK|Sanitizer|runtime error:|terminate called)", re.MULTILINE)
+    r"^(?:REGRESSION|ERROR): |^.*(?:: Failure$|CHECK|Sanitizer|runtime error:|terminate called)",
+    re.MULTILINE)
 
 
 def list_error_lines(case: ElementTree.Element, failure: ElementTree.Element) -> list[str]:
@@ -48,6 +51,8 @@ def main() -> None:
         failures = case.findall("failure") + case.findall("error")
         reasons = EXPECTED_FAILURE_PATTERN.findall(case.findtext("system-out", ""))
         reasons += [xfail.get("message", "") for xfail in case.findall("*[@type='pytest.xfail']")]
+        lines += [f"improved {name}: {figure}"
+                  for figure in IMPROVEMENT_PATTERN.findall(case.findtext("system-out", ""))]
         if failures:
             failed_count += 1
             if case.get("classname", "") not in ("", case.get("name")):

@@ -49,6 +49,7 @@ start_job() {
 print_summary() {
   local name exit_code seconds stage_passed stage_failed stage_expected line_type description
   local passed_count=0 failed_count=0 stage_summaries=() expected_failures=() failure_lines=()
+  local improvements=()
   while read -r name; do
     stage_passed=0 stage_failed=0 stage_expected=0
     read -r exit_code seconds <"$stage_directory/$name.result" || exit_code=1 seconds=0
@@ -58,6 +59,8 @@ print_summary() {
         while read -r line_type description; do
           if [[ $line_type == expected ]]; then
             expected_failures+=("expected failure ($name): $description")
+          elif [[ $line_type == improved ]]; then
+            improvements+=("improvement ($name): $description")
           elif [[ $line_type == failed ]]; then
             failure_lines+=("FAILED ($name): $description")
           elif ((${#failure_lines[@]} < max_failure_line_count)); then
@@ -75,8 +78,8 @@ print_summary() {
     stage_summaries+=("$(printf '%-26s %5d s  passed=%d failed=%d expected_failures=%d' "$name" \
       "$seconds" "$stage_passed" "$stage_failed" "$stage_expected")")
   done <"$stage_directory/names"
-  printf '%s\n' "== summary (at $SECONDS s)" "${expected_failures[@]}" "${stage_summaries[@]}" \
-    "${failure_lines[@]}"
+  printf '%s\n' "== summary (at $SECONDS s)" "${expected_failures[@]}" "${improvements[@]}" \
+    "${stage_summaries[@]}" "${failure_lines[@]}"
   echo "${#expected_failures[@]} expected failures"
   echo "$passed_count passed, $failed_count failed"
   ((failed_count == 0))

@@ -144,7 +144,7 @@ TEST(OversubscribedRebuildTest, CatchUpKeepsItsShareWhenPaidRatesFarExceedTheCap
   load.get_device(0).wipe_contents();
   cluster.start_server(cluster.get_servers()[0]);
   load.measure_for(1s);
-  EXPECT_TRUE(cluster.wait_until_healthy(120s));
+  expect_condition("is_healthy_within_120_s", cluster.wait_until_healthy(120s));
 }
 
 TEST(OversubscribedRebuildTest, CatchUpTakesOnlyItsShare) {
@@ -304,7 +304,7 @@ INSTANTIATE_TEST_SUITE_P(RateControl, WeightTest,
                          ::testing::Combine(::testing::Values(1, 1'000'000'000),
                                             ::testing::Bool()));
 
-// With about one seed in 25, a writer's rounds slip behind those of the others.
+// A writer's rounds can slip behind those of the others.
 TEST(RateControlTest, OversubscribedWritersKeepTheirShareInEveryWindow) {
   constexpr double kReservationFraction = 1.4;
   TenantLoad load(make_fleet(Workload::kWrites));

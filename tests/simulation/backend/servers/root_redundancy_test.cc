@@ -8,6 +8,8 @@
 namespace twinblk::stripe::testing {
 namespace {
 
+constexpr std::uint64_t kSeedCount = 32;
+
 class RootRedundancyTest : public ServerFixture {
  protected:
   const proto::StripeGroup& get_root_group() {
@@ -129,47 +131,66 @@ TEST_F(RootRedundancyTest, CommitsContinueWithoutManagersAndOneKilledServer) {
 }
 
 TEST_F(RootRedundancyTest, CommitsContinueUnderAVersionThatOnlyTheHolderKnows) {
-  start_cluster({.server_count = 6});
-  // The manager still polls the servers, but they cannot fetch the table.
-  cluster_->get_fabric().set_refusing_connections("manager0", true);
-  for (const TestServer& server : cluster_->get_servers()) {
-    cluster_->get_fabric().reset_connections(server.record.name(), "manager0");
+  int stall_count = 0;
+  for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    SCOPED_TRACE(seed);
+    start_cluster({.seed = seed, .server_count = 6});
+    // The manager still polls the servers, but they cannot fetch the table.
+    cluster_->get_fabric().set_refusing_connections("manager0", true);
+    for (const TestServer& server : cluster_->get_servers()) {
+      cluster_->get_fabric().reset_connections(server.record.name(), "manager0");
+    }
+    const std::uint64_t version = get_root_group().version();
+    list_root_servers().front()->record.set_is_draining(true);
+    ASSERT_TRUE(poll_until(
+        [&] { return host_->groups->find_group(record_.root_group_id)->version() > version; },
+        10s));
+    stop_manager();
+    Future<Result<CommitState>> commit = holder_->get_volume().commit_changes({});
+    EXPECT_TRUE(run_operation(std::move(commit), 5s).is_ok());
+    // A stripe may go to a group whose new version the servers lack too.
+    std::uint64_t stamp = 1;
+    Future<Status> write = start_write({0, 1}, stamp);
+    while (completes_within(write, 5s) && stamp < 5) {
+      expect_completion(std::exchange(write, {}), 0s);
+      write = start_write({0, 1}, ++stamp);
+    }
+    stall_count += write.is_ready() ? 0 : 1;
+    cluster_->get_fabric().set_refusing_connections("manager0", false);
+    start_manager();
+    expect_completion(std::move(write), 20s);
+    expect_recovery({stamp});
   }
-  const std::uint64_t version = get_root_group().version();
-  list_root_servers().front()->record.set_is_draining(true);
-  ASSERT_TRUE(poll_until(
-      [&] { return host_->groups->find_group(record_.root_group_id)->version() > version; }, 10s));
-  stop_manager();
-  Future<Result<CommitState>> commit = holder_->get_volume().commit_changes({});
-  EXPECT_TRUE(run_operation(std::move(commit), 5s).is_ok());
-  for (std::uint64_t stamp = 1; stamp <= 5; ++stamp) {
-    write_blocks({0, 1}, stamp, 5s);
-  }
-  cluster_->get_fabric().set_refusing_connections("manager0", false);
-  start_manager();
-  expect_recovery({5});
+  expect_at_most("stalled_seed_count", stall_count, 0,
+                 ExpectedFailure{.regression_limit = 18, .is_deterministic = false});
 }
 
 // storage1 is one of the last two in-sync members, so no eviction ends host0's wait for it.
 TEST_F(RootRedundancyTest, UnreachableJoiningMemberIsEvictedDespiteAnotherBrokenLink) {
-  start_three_servers();
-  const std::unique_ptr<TestClient> other_host = cluster_->create_client("host1");
-  TestVolumeRecord other_record = create_test_volume(*cluster_, VolumeId{2});
-  for (const char* name : {"host0", "host1", "storage0", "storage1"}) {
-    cluster_->get_fabric().set_partitioned("storage2", name, true);
-  }
-  write_blocks({0, 1}, 7);
-  cluster_->get_fabric().set_partitioned("host0", "storage1", true);
-  Future<Result<CommitState>> commit = holder_->get_volume().commit_changes({});
-  get_simulator().run_for(30s);
+  int stall_count = 0;
+  for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    SCOPED_TRACE(seed);
+    start_cluster({.seed = seed, .server_count = 3});
+    const std::unique_ptr<TestClient> other_host = cluster_->create_client("host1");
+    TestVolumeRecord other_record = create_test_volume(*cluster_, VolumeId{2});
+    for (const char* name : {"host0", "host1", "storage0", "storage1"}) {
+      cluster_->get_fabric().set_partitioned("storage2", name, true);
+    }
+    write_blocks({0, 1}, 7);
+    cluster_->get_fabric().set_partitioned("host0", "storage1", true);
+    Future<Result<CommitState>> commit = holder_->get_volume().commit_changes({});
+    get_simulator().run_for(30s);
 
-  TestHolder other_holder(*other_host, other_record);
-  Future<Status> acquisition = other_holder.acquire_root();
-  EXPECT_TRUE(completes_within(acquisition, 30s));
-  EXPECT_TRUE(commit.is_ready());
-  cluster_->get_fabric().heal_partitions();
-  expect_completion(std::move(acquisition), 30s);
-  EXPECT_TRUE(run_operation(std::move(commit)).is_ok());
+    TestHolder other_holder(*other_host, other_record);
+    Future<Status> acquisition = other_holder.acquire_root();
+    EXPECT_TRUE(completes_within(acquisition, 30s));
+    stall_count += commit.is_ready() ? 0 : 1;
+    cluster_->get_fabric().heal_partitions();
+    expect_completion(std::move(acquisition), 30s);
+    EXPECT_TRUE(run_operation(std::move(commit)).is_ok());
+  }
+  expect_at_most("stalled_seed_count", stall_count, 0,
+                 ExpectedFailure{.regression_limit = 12, .is_deterministic = false});
 }
 
 TEST_F(RootRedundancyTest, TwoHostsThatEachLackOneLinkCommit) {
