@@ -166,9 +166,10 @@ TEST_F(StripeVolumeTest, CommitHasTheLastVersionsOfItsSpanAndNoLaterOnes) {
 
 TEST_F(StripeVolumeTest, FencedHolderCommitsAndDeletesNothing) {
   write_blocks({0, 8}, 10);
+  // Later, the holder's checkpoint may already have met the fence, which ends all staging.
+  ASSERT_TRUE(run_operation(get_volume().stage_extents({}, {Extent{{0, 8}}})).is_ok());
+  auto notification = get_volume().wait_for_commit({Epoch{100}});
   const std::unique_ptr<Holder> fenced = open_volume();
-  ASSERT_TRUE(run_operation(fenced->volume->stage_extents({}, {Extent{{0, 8}}})).is_ok());
-  auto notification = fenced->volume->wait_for_commit({Epoch{100}});
   EXPECT_EQ(run_operation(fenced->volume->commit_extents(sequence, {})).get_status().get_code(),
             ErrorCode::kFenced);
   run_operation(std::move(notification));
