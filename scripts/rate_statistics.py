@@ -12,8 +12,8 @@ import math
 import statistics
 from dataclasses import dataclass
 
-# For each limit. About a hundred limits are near enough to their figures' values to fail by chance.
-SIGNIFICANCE_LEVEL = 0.0005
+# For each limit. It is low because dozens of figures vary enough to fail by chance.
+SIGNIFICANCE_LEVEL = 0.0002
 # Up to this p-value, further seeds are run.
 SUSPICION_LEVEL = 0.25
 # A value counts as beyond one of the baseline's if it is worse by over this fraction of that value.
