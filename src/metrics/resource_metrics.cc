@@ -1,5 +1,6 @@
 #include "metrics/resource_metrics.h"
 
+#include "base/work_counters.h"
 #include "metrics/node_metrics.h"
 
 namespace twinblk {
@@ -12,6 +13,10 @@ void add_metrics(MetricSet& metrics, const HostResourceMetrics& resources) {
                     wear.written_bytes);
   metrics.add_value({"host_cache_writes_total", "Write operations of the cache device."},
                     wear.write_count);
+  metrics.add_value({"host_cache_read_bytes_total", "Data read from the cache device."},
+                    wear.read_bytes);
+  metrics.add_value({"host_cache_reads_total", "Read operations of the cache device."},
+                    wear.read_count);
   metrics.add_value({"host_cache_endurance_bytes", "What the cache device may be written in all."},
                     wear.endurance_bytes);
   metrics.add_ratio({"host_cache_projected_life_seconds",
@@ -23,6 +28,16 @@ void add_metrics(MetricSet& metrics, const HostResourceMetrics& resources) {
                     std::to_string(resources.shard_index));
   metrics.add_value({"host_sends_total", "System calls with which the shards sent data."},
                     resources.loop.send_count);
+  for (const HostMetrics::Volume& volume : resources.shard.volumes) {
+    metrics.add_value({"volume_shard_index", "The shard that serves the volume.", "volume"},
+                      resources.shard_index, volume.name);
+  }
+  // The counts belong to the process, and the values of the shards are added.
+  for (std::uint8_t index = 0; resources.shard_index == 0 && index < kWorkKindNames.size();
+       ++index) {
+    metrics.add_value({"host_work_total", "Counts of destage, collection and map lookups.", "kind"},
+                      get_work_count(WorkKind{index}), kWorkKindNames[index]);
+  }
 }
 
 void add_metrics(MetricSet& metrics, const BackThreadMetrics& thread) {

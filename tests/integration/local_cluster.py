@@ -27,14 +27,15 @@ CRASH_PATTERN = re.compile(r"CHECK|Sanitizer|runtime error:|terminate called|^pa
 
 
 def run_program(
-    *arguments: object, expected_exit_code: int | None = 0, **options: Any
+    *arguments: object, expected_exit_code: int | None = 0,
+    timeout_seconds: float = COMMAND_TIMEOUT_SECONDS, **options: Any
 ) -> subprocess.CompletedProcess[str]:
     """Captures the output, and checks the exit code unless expected_exit_code is None."""
     command = [str(argument) for argument in arguments]
     try:
         result = subprocess.run(
             command, capture_output=True, text=True, errors="replace",
-            timeout=COMMAND_TIMEOUT_SECONDS, **options,
+            timeout=timeout_seconds, **options,
         )
     except subprocess.TimeoutExpired as error:
         raise AssertionError(f"{error}\nstdout={error.stdout!r}\nstderr={error.stderr!r}") from None
@@ -68,8 +69,9 @@ class LocalCluster:
     Leaving the context stops the nodes, deletes their files, and fails if a log reports a crash.
     """
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, lifetime_seconds: int = CLUSTER_LIFETIME_SECONDS) -> None:
         self.directory = directory
+        self._lifetime_seconds = lifetime_seconds
         self.config = directory / "client.toml"
 
     def __enter__(self) -> LocalCluster:
@@ -77,7 +79,7 @@ class LocalCluster:
         # pipe, or if a test hangs, whose blocked NBD calls then fail.
         self._watchdog = subprocess.Popen(
             ["bash", "-c", 'read -r -t "$0"; exec "$1" cluster down "$2"',
-             str(CLUSTER_LIFETIME_SECONDS), BINARY, self.directory],
+             str(self._lifetime_seconds), BINARY, self.directory],
             stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL,
             start_new_session=True,
         )

@@ -55,6 +55,7 @@ Status validate_options(const BenchmarkOptions& options) {
   RETURN_IF_ERROR(validate_range("rate_scale", options.rate_scale, 0.001, 1000));
   RETURN_IF_ERROR(validate_range(
       "working_set_bytes", static_cast<double>(options.working_set_bytes), kBlockSize, 4 * kTiB));
+  RETURN_IF_ERROR(validate_range("zipf_exponent", options.full_host_zipf_exponent, 0, 2));
   RETURN_IF_ERROR(validate_seconds("warm_up_seconds", options.warm_up, 0));
   RETURN_IF_ERROR(validate_seconds("duration_seconds", options.duration, 0.01));
   RETURN_IF_ERROR(validate_seconds("stall_timeout_seconds", options.stall_timeout, 0.01));
@@ -84,8 +85,12 @@ std::uint64_t compute_block_count(const BenchmarkOptions& options, const Benchma
   for (const BenchmarkVolume& member : options.volumes) {
     total_weight += member.group == volume.group ? get_weight(member) : 0;
   }
-  const auto share_bytes = static_cast<std::uint64_t>(
-      static_cast<double>(options.working_set_bytes) * get_weight(volume) / total_weight);
+  const std::uint64_t group_bytes =
+      volume.group == VolumeGroup::kOtherHosts
+          ? options.other_working_set_bytes.value_or(options.working_set_bytes)
+          : options.working_set_bytes;
+  const auto share_bytes = static_cast<std::uint64_t>(static_cast<double>(group_bytes) *
+                                                      get_weight(volume) / total_weight);
   const std::uint64_t size_bytes =
       volume.working_set_bytes > 0 ? volume.working_set_bytes : share_bytes;
   return std::max(size_bytes / kBlockSize, get_max_request_block_count(options, volume));

@@ -61,6 +61,10 @@ struct BenchmarkOptions {
   // The bytes that each group accesses, divided among its volumes by paid rate and limited by their
   // sizes. Make it several times the cache size, so that reads miss.
   std::uint64_t working_set_bytes = 4 * kGiB;
+  std::optional<std::uint64_t> other_working_set_bytes;  // Replaces it for the group kOtherHosts.
+  double full_host_zipf_exponent = 0.99;
+  // Keeps the times of every Nth measured 4 KiB write of the group kMeasured. Zero keeps none.
+  std::uint64_t write_sample_interval = 0;
   // Writes the whole working set first. Without it, unwritten blocks must read as zeroes or as
   // intact data of an earlier run.
   bool should_prefill = true;
@@ -108,6 +112,13 @@ struct LatencySummary {
   double max_us = 0;
 };
 
+// The times of one request, on CLOCK_MONOTONIC.
+struct RequestSample {
+  TimePoint scheduled_time;
+  TimePoint sent_time;
+  TimePoint completed_time;
+};
+
 // Rates and latencies cover the measured interval. Error counts cover the whole run.
 struct VolumeReport {
   std::string name;
@@ -125,6 +136,10 @@ struct VolumeReport {
   // Only for a volume with its own workload: the completed paid I/Os in the one-second windows that
   // start 0, 0.1, 0.2 ... seconds into the measured interval.
   std::vector<double> window_paid_iops;
+  // From the start of each pass until the volume's last reply.
+  double prefill_seconds = 0;
+  double verification_seconds = 0;
+  std::vector<RequestSample> write_samples;
 };
 
 struct GroupReport {
@@ -135,6 +150,7 @@ struct GroupReport {
   double achieved_paid_iops = 0;
   double achieved_bytes_per_second = 0;
   std::uint64_t error_count = 0;
+  std::uint64_t verified_read_count = 0;  // The wrong ones and the final pass included.
   std::uint64_t wrong_read_count = 0;
   std::uint64_t torn_read_count = 0;       // Reads with a block that mixes concurrent writes.
   std::uint64_t unsent_request_count = 0;  // Still waiting for a queue slot when the run ended.

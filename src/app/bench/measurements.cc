@@ -59,6 +59,10 @@ VolumeReport summarize_volume(const BenchmarkOptions& options, const BenchmarkVo
   report.write_backlog_us =
       std::chrono::duration<double, std::micro>(measurements.write_backlog.get_longest_duration())
           .count();
+  report.prefill_seconds = std::chrono::duration<double>(measurements.prefill_duration).count();
+  report.verification_seconds =
+      std::chrono::duration<double>(measurements.verification_duration).count();
+  report.write_samples.assign(measurements.write_samples.begin(), measurements.write_samples.end());
   const auto stride = static_cast<std::size_t>(kSeriesStep / measurements.completed.get_step());
   for (std::size_t index = 0; volume.workload && index < completed.size(); index += stride) {
     report.window_paid_iops.push_back(completed[index]);
@@ -85,6 +89,7 @@ GroupReport summarize_group(const BenchmarkOptions& options, VolumeGroup group,
     report.achieved_bytes_per_second +=
         compute_rate(volume.completed.get_size_bytes(), options.duration);
     report.error_count += volume.error_count;
+    report.verified_read_count += volume.verified_read_count;
     report.wrong_read_count += volume.wrong_read_count;
     report.torn_read_count += volume.torn_read_count;
     report.unsent_request_count += volume.unsent_request_count;

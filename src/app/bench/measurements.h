@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <string>
 #include <vector>
 
@@ -74,10 +75,14 @@ struct VolumeMeasurements {
   LatencyHistogram scheduling_lag;
   BacklogMeter write_backlog;
   std::uint64_t error_count = 0;
+  std::uint64_t verified_read_count = 0;
   std::uint64_t wrong_read_count = 0;
   std::uint64_t torn_read_count = 0;
   std::uint64_t unsent_request_count = 0;
   std::uint64_t verified_bytes = 0;
+  Duration prefill_duration{};
+  Duration verification_duration{};
+  std::deque<RequestSample> write_samples;  // Growth copies nothing, which would delay requests.
   std::vector<std::string> failures;
 };
 

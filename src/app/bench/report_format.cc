@@ -33,9 +33,10 @@ std::string format_group(const GroupReport& group) {
   text += fmt::format("  achieved  {:>9.0f} requests/s {:>9.0f} paid I/Os/s {:>9.1f} MiB/s\n",
                       group.achieved_requests_per_second, group.achieved_paid_iops,
                       group.achieved_bytes_per_second / kMiB);
-  text += fmt::format("  errors {}, wrong reads {}, torn reads {}, unsent requests {}, ",
-                      group.error_count, group.wrong_read_count, group.torn_read_count,
-                      group.unsent_request_count);
+  text += fmt::format(
+      "  errors {}, verified reads {}, wrong reads {}, torn reads {}, unsent requests {}, ",
+      group.error_count, group.verified_read_count, group.wrong_read_count, group.torn_read_count,
+      group.unsent_request_count);
   text += fmt::format("verified at the end {} MiB\n\n", group.verified_bytes / kMiB);
   text += fmt::format("  {:<16}{:>10}{:>11}{:>11}{:>11}{:>11}{:>11}\n", "latency (us)", "count",
                       "p50", "p90", "p99", "p99.9", "max");
@@ -58,6 +59,17 @@ Json convert_latency(const LatencySummary& latency) {
           {"p99_us", latency.p99_us}, {"p999_us", latency.p999_us}, {"max_us", latency.max_us}};
 }
 
+// The scheduled, sent and completed time of each request follow each other.
+Json convert_samples(const std::vector<RequestSample>& samples) {
+  Json times = Json::array();
+  for (const RequestSample& sample : samples) {
+    for (const TimePoint time : {sample.scheduled_time, sample.sent_time, sample.completed_time}) {
+      times.push_back(time.time_since_epoch() / std::chrono::microseconds(1));
+    }
+  }
+  return times;
+}
+
 Json convert_group(const GroupReport& group) {
   Json volumes = Json::array();
   for (const VolumeReport& volume : group.volumes) {
@@ -72,7 +84,10 @@ Json convert_group(const GroupReport& group) {
                        {"write_4k", convert_latency(volume.write_4k)},
                        {"write", convert_latency(volume.write)},
                        {"read", convert_latency(volume.read)},
-                       {"window_paid_iops", volume.window_paid_iops}});
+                       {"window_paid_iops", volume.window_paid_iops},
+                       {"prefill_seconds", volume.prefill_seconds},
+                       {"verification_seconds", volume.verification_seconds},
+                       {"write_samples_us", convert_samples(volume.write_samples)}});
   }
   return {{"group", get_group_name(group.group)},
           {"offered_requests_per_second", group.offered_requests_per_second},
@@ -81,6 +96,7 @@ Json convert_group(const GroupReport& group) {
           {"achieved_paid_iops", group.achieved_paid_iops},
           {"achieved_bytes_per_second", group.achieved_bytes_per_second},
           {"error_count", group.error_count},
+          {"verified_read_count", group.verified_read_count},
           {"wrong_read_count", group.wrong_read_count},
           {"torn_read_count", group.torn_read_count},
           {"unsent_request_count", group.unsent_request_count},

@@ -150,6 +150,7 @@ void VolumeDriver::verify_blocks(std::uint64_t max_block_count) {
   if (index < request.range.count) {
     return;
   }
+  ++measurements_.verified_read_count;
   measurements_.torn_read_count += request.verdict.outcome == ReadOutcome::kTorn ? 1 : 0;
   if (request.verdict.outcome >=
       (options_.require_atomic_blocks ? ReadOutcome::kTorn : ReadOutcome::kWrong)) {
@@ -271,8 +272,22 @@ void VolumeDriver::finish_request(LoadRequest& request) {
     measurements_.completed.record_request(request.completed_time - measurement_start_time_,
                                            request.range);
     record_latency(request.range, request.is_write, request.scheduled_time, request.completed_time);
+    sample_write(request);
   } else if (phase_ == BenchmarkPhase::kVerification) {
     measurements_.verified_bytes += size_bytes;
+    measurements_.verification_duration = request.completed_time - start_time_;
+  } else {
+    measurements_.prefill_duration = request.completed_time - start_time_;
+  }
+}
+
+void VolumeDriver::sample_write(const LoadRequest& request) {
+  if (options_.write_sample_interval > 0 && volume_.group == VolumeGroup::kMeasured &&
+      request.is_write && request.range.count == 1 &&
+      request.scheduled_time >= measurement_start_time_ &&
+      ++measured_write_count_ % options_.write_sample_interval == 0) {
+    measurements_.write_samples.push_back(
+        {request.scheduled_time, request.sent_time, request.completed_time});
   }
 }
 

@@ -59,6 +59,7 @@ class VolumeDriver {
   void discard_unsent_requests(TimePoint now);
   void finish_request(LoadRequest& request);
   void record_latency(BlockRange range, bool is_write, TimePoint scheduled_time, TimePoint now);
+  void sample_write(const LoadRequest& request);
   void record_failure(std::string_view description);
 
   const BenchmarkOptions& options_;
@@ -74,6 +75,7 @@ class VolumeDriver {
   TimePoint measurement_start_time_;
   TimePoint end_time_;
   std::uint64_t completed_bytes_ = 0;
+  std::uint64_t measured_write_count_ = 0;  // Of those that sample_write() chooses from.
   // Only a few arrivals are generated ahead, so a backlog takes no memory.
   bool has_next_request_ = false;
   WorkloadRequest next_request_;

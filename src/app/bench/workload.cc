@@ -41,7 +41,6 @@ struct SizeClass {
 constexpr std::array<SizeClass, 3> kFullHostSizeClasses{
     {{0.85, 1, 1}, {0.12, 2, 4}, {0.03, 8, 64}}};
 constexpr double kFullHostWriteFraction = 0.7;
-constexpr double kFullHostZipfExponent = 0.99;
 
 double compute_mean_paid_ios() {
   double mean = 0;
@@ -166,7 +165,7 @@ RequestGenerator::RequestGenerator(const BenchmarkOptions& options, std::size_t 
       position_count_(block_count / alignment_block_count_),
       position_stride_(choose_stride(position_count_)),
       ranks_(position_count_,
-             is_full_host_ ? kFullHostZipfExponent
+             is_full_host_ ? options.full_host_zipf_exponent
                            : options.get_workload(options.volumes[volume_index]).zipf_exponent),
       random_(combine_seed(options.seed, volume_index)) {}
 

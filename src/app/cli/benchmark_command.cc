@@ -171,10 +171,27 @@ void add_simple_options(Command command, BenchmarkArguments& arguments) {
              make_real_parser(0, 10'000'000), simple.requests_per_second);
   add_option({"--queue-depth", "N", "of each volume in a closed loop (default: 1)"},
              make_integer_parser(1, 1024), simple.queue_depth);
-  add_option({"--zipf", "EXPONENT", "the skew of the offsets (default: 0, which is uniform)"},
-             make_real_parser(0, 2), simple.zipf_exponent);
   add_option({"--volumes", "N", "the volumes to create on a cluster (default: 1)"},
              make_integer_parser(1, 1000), arguments.volume_count);
+}
+
+void add_working_set_options(Command command, BenchmarkOptions& options) {
+  command.add_value({"--working-set", "SIZE", "Make it several times the cache (default: 4GiB)"},
+                    make_size_parser(kMiB, kMaxVolumeSizeBytes), options.working_set_bytes);
+  command.add_callback({"--other-working-set", "SIZE",
+                        "full-host: that of the other hosts together (default: the same)"},
+                       make_size_parser(kMiB, kMaxVolumeSizeBytes), [&](std::uint64_t size_bytes) {
+                         options.other_working_set_bytes = size_bytes;
+                       });
+  command.add_callback(
+      {"--zipf", "EXPONENT",
+       "The skew of the offsets; 0 is uniform (default: 0.99 for full-host, 0 for simple)"},
+      make_real_parser(0, 2), [&](double exponent) {
+        options.full_host_zipf_exponent = exponent;
+        options.simple.zipf_exponent = exponent;
+      });
+  command.add_flag_callback("--no-prefill", "Do not write the working set first",
+                            [&] { options.should_prefill = false; });
 }
 
 }  // namespace
@@ -214,10 +231,11 @@ void add_benchmark_command(Command root) {
                     parse_seconds, options.duration);
   command.add_value({"--warm-up", "DURATION", "The load before that interval (default: 10s)"},
                     parse_seconds, options.warm_up);
-  command.add_value({"--working-set", "SIZE", "Make it several times the cache (default: 4GiB)"},
-                    make_size_parser(kMiB, kMaxVolumeSizeBytes), options.working_set_bytes);
-  command.add_flag_callback("--no-prefill", "Do not write the working set first",
-                            [&] { options.should_prefill = false; });
+  add_working_set_options(command, options);
+  command.add_value(
+      {"--sample-writes", "N",
+       "Add the times of every Nth 4 KiB write to the JSON report (default: of none)"},
+      make_integer_parser(1, UINT32_MAX), options.write_sample_interval);
   command.add_value(
       {"--rate-scale", "FACTOR",
        "Multiplies every open-loop rate and, above 1, the paid rates of full-host (default: 1)"},

@@ -189,19 +189,20 @@ Future<Status> serve_until_rejected(std::string address, Future<Status> rejectio
 
 Result<std::shared_ptr<HostBackend>> connect_host_to_backend(const ShardedNodeConfig& config,
                                                              std::uint64_t reserve_bytes,
+                                                             std::uint64_t leaf_cache_bytes,
                                                              UringEventLoop& loop) {
   reserve_thread_heap(reserve_bytes);
   auto network = create_tls_network(loop, config.tls);
   RETURN_IF_ERROR(network);
-  return connect_to_backend(loop, std::move(*network), config.managers,
-                            {.get_busy_duration = [&loop] {
-                              return loop.get_reactor()->get_statistics().busy_duration;
-                            }});
+  return connect_to_backend(
+      loop, std::move(*network), config.managers,
+      {.get_busy_duration = [&loop] { return loop.get_reactor()->get_statistics().busy_duration; },
+       .max_leaf_cache_bytes = leaf_cache_bytes});
 }
 
 using BackThreads = std::vector<std::unique_ptr<BackThread>>;
 
-Status start_back_threads(const ShardedNodeConfig& config, const ShardThreadOptions& options,
+Status start_back_threads(const HostConfig& config, const ShardThreadOptions& options,
                           std::uint32_t shard_count, std::uint64_t device_bytes,
                           BackThreads& threads) {
   const std::uint64_t reserve_bytes =
@@ -211,7 +212,8 @@ Status start_back_threads(const ShardedNodeConfig& config, const ShardThreadOpti
         {.name = fmt::format("back{}", index),
          .poll_duration = options.poll_duration,
          .cpus = options.get_service_cpus(shard_count, index)},
-        std::bind_front(connect_host_to_backend, std::cref(config), reserve_bytes));
+        std::bind_front(connect_host_to_backend, std::cref(config.node), reserve_bytes,
+                        config.leaf_cache_bytes / options.service_thread_count));
     RETURN_IF_ERROR(thread);
     threads.push_back(*std::move(thread));
   }
@@ -464,7 +466,7 @@ Status run_host_daemon(const HostConfig& config) {
   options.service_thread_count = count_back_threads(node->get_shard_count());
   const auto start_services = [&]() -> Status {
     RETURN_IF_ERROR(make_metrics_starter(metrics, config.node)());
-    return start_back_threads(config.node, options, node->get_shard_count(),
+    return start_back_threads(config, options, node->get_shard_count(),
                               node->get_devices().front().get_size_bytes(), back_threads);
   };
   return run_shard_threads(

@@ -6,6 +6,7 @@
 #include "backend/attachment/held_volume.h"
 #include "backend/layers/snapshot_opener.h"
 #include "backend/volume/maintenance/collection_throttle.h"
+#include "backend/volume/map/map_memory.h"
 #include "metadata/lease/capability_fetcher.h"
 #include "metadata/placement/group_cache.h"
 
@@ -63,7 +64,8 @@ class ConnectedBackend final : public HostBackend {
       if (stripe_options_.get_busy_duration) {
         stripe_client_->enable_slice_scheduler();
       }
-      map_memory_ = stripe::create_map_memory(stripe_options_.map_memory_bytes);
+      map_memory_ = std::make_shared<stripe::MapMemory>(stripe_options_.map_memory_bytes,
+                                                        stripe_options_.max_leaf_cache_bytes);
       legacy_client_ = conversion::create_legacy_client(loop_, rpc_client_, manager_client_);
       snapshot_opener_.emplace(stripe::SnapshotClients{loop_, rpc_client_, *groups_,
                                                        *stripe_client_, *legacy_client_,

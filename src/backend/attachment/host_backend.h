@@ -19,6 +19,8 @@ struct StripeBackendOptions {
   // Returns the total time that the thread has worked. Without it, CPU time counts as unlimited:
   // collection never waits for it, and it is not divided among the volumes.
   std::function<Duration()> get_busy_duration;
+  // Limits the part of `map_memory_bytes` that caches the leaves of maps.
+  std::uint64_t max_leaf_cache_bytes = UINT64_MAX;
 };
 
 // Returns one thread's client of the storage nodes, with RPC and manager clients of its own. It

@@ -7,6 +7,7 @@
 
 #include "base/backoff.h"
 #include "base/probe.h"
+#include "base/work_counters.h"
 
 namespace twinblk::stripe {
 namespace {
@@ -68,6 +69,17 @@ BlockData encode_required_tail(const StripeTail& tail) {
       encode_tail(tail, kMaxStripePageCount - narrow_to_32_bits(tail.summary.size()));
   CHECK(pages.has_value(), "a tail with record_bytes={} is too large", tail.record.size());
   return std::move(*pages);
+}
+
+void count_written_stripe(StripeBatch::Contents contents, std::uint32_t page_count) {
+  if (contents == StripeBatch::Contents::kGuestBlocks) {
+    add_work_count(WorkKind::kDestagedStripes);
+    add_work_count(WorkKind::kDestagedStripeBlocks, page_count);
+  } else if (contents == StripeBatch::Contents::kRelocatedBlocks) {
+    add_work_count(WorkKind::kRelocatedBlocks, page_count);
+  } else if (contents == StripeBatch::Contents::kMapPages) {
+    add_work_count(WorkKind::kWrittenMapPages, page_count);
+  }
 }
 
 }  // namespace
@@ -179,6 +191,7 @@ void StripeBatch::close_stripe() {
 StripeDescriptor StripeBatch::record_write(const StripeBuffer& buffer, const StoredStripe& stored,
                                            Ordinal origin) {
   context_.stripes.add_pointer(buffer.get_ordinal(), stored.pointer, buffer.get_key_id());
+  count_written_stripe(contents_, buffer.get_page_count());
   return {buffer.get_ordinal(), stored,
           contents_ == Contents::kMapPages ? 0 : buffer.get_page_count(),
           std::min(origin, buffer.get_ordinal()), buffer.get_key_id()};

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/paid_io.h"
+#include "base/work_counters.h"
 #include "metadata/lease/lease_transitions.h"
 
 namespace twinblk {
@@ -161,10 +162,12 @@ Future<Status> SpanReader::read_log_sources(std::vector<LogSource> sources) {
     }
     co_await scope_.context.loop.yield_to_requests();
     std::size_t count = 0;
-    for (std::uint64_t size_bytes = 0;
-         count < std::min(rest.size(), kMaxBatchExtents) && size_bytes < kMaxBatchBytes; ++count) {
+    std::uint64_t size_bytes = 0;
+    for (; count < std::min(rest.size(), kMaxBatchExtents) && size_bytes < kMaxBatchBytes;
+         ++count) {
       size_bytes += rest[count].extent.range.get_size_bytes();
     }
+    add_work_count(WorkKind::kDestagedLogBlocks, size_bytes / kBlockSize);
     batches.push_back(read_batch(rest.first(count)));
     rest = rest.subspan(count);
   }

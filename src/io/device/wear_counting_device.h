@@ -13,9 +13,11 @@ struct DeviceWear {
   std::uint64_t written_bytes = 0;
   std::uint64_t write_count = 0;
   Duration duration{};  // In which the writes were counted.
+  std::uint64_t read_bytes = 0;
+  std::uint64_t read_count = 0;
 };
 
-// Counts the writes to `device`, which outlives it.
+// Counts the reads and writes of `device`, which outlives it.
 class WearCountingDevice final : public Device {
  public:
   WearCountingDevice(EventLoop& loop, Device& device, std::uint64_t endurance_bytes)
@@ -32,6 +34,8 @@ class WearCountingDevice final : public Device {
 
   std::uint64_t get_size_bytes() const override { return device_.get_size_bytes(); }
   Future<Result<Buffer>> read(std::uint64_t offset, std::uint64_t size_bytes) override {
+    wear_.read_bytes += size_bytes;
+    ++wear_.read_count;
     return device_.read(offset, size_bytes);
   }
   Future<Status> write(std::uint64_t offset, BufferList data, Durability durability) override {

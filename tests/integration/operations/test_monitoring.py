@@ -63,7 +63,7 @@ def test_volume_series_end_but_host_totals_remain(shared_cluster: LocalCluster) 
     run_requests(volume)
     text = scrape_node(url)
     label = f'{{volume="{volume.name}"}}'
-    assert text.count(label[:-1]) == 23
+    assert text.count(label[:-1]) == 24
     assert get_value(text, f"volume_written_bytes_total{label}") == MIB + 4096
     assert get_value(text, f"volume_ios_total{label}") >= 1 + 64 + 1
     assert get_value(text, 'host_request_duration_seconds_count{operation="write"}') == 2

@@ -219,6 +219,8 @@ HostConfig read_host(const ConfigTable& root) {
     root.add_error("slow_request_threshold", "it must be at least 20ms");
   }
   config.recent_data_bytes = root.read_optional<std::uint64_t>("recent_data_size", parse_size);
+  read_override(root, "leaf_cache_size", config.leaf_cache_bytes,
+                make_size_parser(kMinLeafCacheBytes, kMaxDeviceBytes));
   return config;
 }
 

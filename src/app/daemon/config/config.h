@@ -27,6 +27,7 @@ inline constexpr std::uint64_t kMaxShardCount = 64;
 inline constexpr std::uint64_t kMinDeviceBytesPerShard = 16 * kMiB;
 inline constexpr std::uint64_t kMaxDeviceBytes = 1024 * kTiB;
 inline constexpr std::uint64_t kMaxIops = 1'000'000'000;
+inline constexpr std::uint64_t kMinLeafCacheBytes = 64 * kKiB;
 // Own and mirrored dirty data each take this share, and must leave space for recovery.
 inline constexpr double kMinDirtyFraction = 0.01;
 inline constexpr double kMaxDirtyFraction = 0.35;
@@ -68,6 +69,7 @@ struct HostConfig {
   // The defaults of these two follow the shard count, which the device's label may override.
   std::optional<std::uint64_t> max_paid_iops;
   std::optional<std::uint64_t> recent_data_bytes;
+  std::uint64_t leaf_cache_bytes = UINT64_MAX;  // The back threads divide it equally.
   std::uint64_t endurance_bytes = 0;  // Of the cache device. Zero derives it from the size.
 };
 

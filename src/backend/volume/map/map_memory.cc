@@ -1,6 +1,7 @@
 #include "backend/volume/map/map_memory.h"
 
 #include "backend/volume/stripe_volume.h"
+#include "base/work_counters.h"
 
 namespace twinblk::stripe {
 namespace {
@@ -20,8 +21,9 @@ std::uint64_t MapMemory::get_used_bytes() const {
 }
 
 void MapMemory::evict_leaves() {
-  while (get_used_bytes() > budget_bytes_ &&
-         leaves_.size() * kBytesPerLeaf > budget_bytes_ / kMinCacheDivisor) {
+  while (leaves_.size() * kBytesPerLeaf > max_leaf_bytes_ ||
+         (get_used_bytes() > budget_bytes_ &&
+          leaves_.size() * kBytesPerLeaf > budget_bytes_ / kMinCacheDivisor)) {
     leaf_index_.erase(leaves_.front().first);
     leaves_.pop_front();
   }
@@ -59,8 +61,10 @@ bool MapMemory::Account::is_checkpoint_needed() const {
 Buffer MapMemory::Account::find_leaf(Location location, bool is_use) {
   const auto found = memory_->leaf_index_.find(LeafKey(id_, location));
   if (found == memory_->leaf_index_.end()) {
+    add_work_count(is_use ? WorkKind::kReadLeafMisses : WorkKind::kMergeLeafMisses);
     return {};
   }
+  add_work_count(is_use ? WorkKind::kReadLeafHits : WorkKind::kMergeLeafHits);
   if (is_use) {
     memory_->leaves_.splice(memory_->leaves_.end(), memory_->leaves_, found->second);
   }

@@ -50,7 +50,9 @@ class MapMemory {
     std::uint64_t other_bytes_ = 0;
   };
 
-  explicit MapMemory(std::uint64_t budget_bytes) : budget_bytes_(budget_bytes) {}
+  // The cached leaves never exceed `max_leaf_bytes`, even if the budget has room for more.
+  explicit MapMemory(std::uint64_t budget_bytes, std::uint64_t max_leaf_bytes = UINT64_MAX)
+      : budget_bytes_(budget_bytes), max_leaf_bytes_(max_leaf_bytes) {}
 
   std::uint64_t get_used_bytes() const;
 
@@ -61,6 +63,7 @@ class MapMemory {
   void evict_leaves();
 
   std::uint64_t budget_bytes_;
+  std::uint64_t max_leaf_bytes_;
   std::uint64_t overlay_bytes_ = 0;
   std::uint64_t other_bytes_ = 0;
   std::uint64_t buffer_bytes_ = 0;
