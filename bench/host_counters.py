@@ -7,6 +7,8 @@ import urllib.request
 
 Counters = dict[str, float]
 
+BLOCK_BYTES = 4096
+STRIPE_BLOCK_COUNT = 1024
 GUEST_WRITE_COUNT = 'request_duration_seconds_count{operation="write"}'
 # The numerator and denominator of each figure. The numerators include incoming mirror traffic.
 RATIOS = {
@@ -17,10 +19,10 @@ RATIOS = {
 BUSY_SHARE_PREFIXES = {"shard_busy_shares": "busy_", "back_busy_shares": "back_busy_"}
 
 
-def read_host_counters(metrics_url: str) -> Counters:
-    """Returns no counter if a shard did not answer."""
+def read_metrics(metrics_url: str, prefix: str) -> Counters:
+    """Returns the series that start with `prefix`, without it, or none if a shard is silent."""
     with urllib.request.urlopen(metrics_url, timeout=5) as response:
-        series = re.findall(r"^twinblk_host_(\S+) (\S+)$", response.read().decode(), re.MULTILINE)
+        series = re.findall(rf"(?m)^twinblk_{prefix}(\S+) (\S+)$", response.read().decode())
     return {name: float(value) for name, value in series}
 
 
@@ -34,3 +36,28 @@ def summarize_host_rates(rates: Counters) -> dict[str, object]:
         if shares := [round(rate, 2) for name, rate in rates.items() if name.startswith(prefix)]:
             figures[figure] = shares
     return figures
+
+
+def summarize_backend_rates(rates: Counters) -> dict[str, object]:
+    """Returns the ratios that full-host-large is fitted to. An older binary lacks their counts."""
+    work = {match[1]: rate for name, rate in rates.items()
+            if (match := re.fullmatch(r'work_total\{kind="(\w+)"\}', name))}
+    if not work:
+        return {}
+    written_block_count = rates["written_bytes_total"] / BLOCK_BYTES
+    destaged_block_count = rates["destaged_bytes_total"] / BLOCK_BYTES
+    fractions = {
+        "absorbed": (written_block_count - destaged_block_count, written_block_count),
+        "stripe_fill": (work["destaged_stripe_blocks"],
+                        work["destaged_stripes"] * STRIPE_BLOCK_COUNT),
+        "copies_per_block": (work["relocated_blocks"], written_block_count),
+        "map_pages_per_block": (work["written_map_pages"], written_block_count),
+        # A checkpoint looks up nearly every leaf, so its hits are the cached share of the leaves.
+        "cached_leaves": (work["merge_leaf_hits"],
+                          work["merge_leaf_hits"] + work["merge_leaf_misses"]),
+        "read_leaf_hits": (work["read_leaf_hits"],
+                           work["read_leaf_hits"] + work["read_leaf_misses"]),
+        "destaged_from_device": (work["destaged_log_blocks"], destaged_block_count),
+    }
+    return {name: round(numerator / denominator, 2) if denominator else None
+            for name, (numerator, denominator) in fractions.items()}

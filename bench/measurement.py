@@ -19,12 +19,13 @@ from pathlib import Path
 from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests/integration"))
-from local_cluster import LocalCluster, run_program, run_twinblk  # noqa: E402
+from local_cluster import (CLUSTER_LIFETIME_SECONDS, LocalCluster, run_program,  # noqa: E402
+                           run_twinblk)
 from metrics_client import get_metrics_urls  # noqa: E402
 
 from cache_devices import (attach_loop_device, configure_emulated_drives,  # noqa: E402
                            find_device_counters, get_cache_paths, read_device_counters)
-from host_counters import Counters, read_host_counters, summarize_host_rates  # noqa: E402
+from host_counters import Counters, read_metrics, summarize_host_rates  # noqa: E402
 
 Figures = dict[str, Any]
 
@@ -50,6 +51,10 @@ class Settings:
     cluster_options: list[str]
     bench_options: list[str]
     is_pinned: bool = False
+    # These apply to the scenarios of a full host.
+    partner_count: int = 1
+    scale: float = 1
+    is_profiled: bool = False
 
     def get_cpu_options(self, cpus: list[int]) -> tuple[str, ...]:
         return ("--cpus", ",".join(map(str, cpus))) if self.is_pinned else ()
@@ -74,11 +79,29 @@ def get_option_value(options: list[object], name: str, default: int) -> int:
     return int(str(options[options.index(name) + 1])) if name in options else default
 
 
+def set_config_keys(path: Path, **values: str | None) -> None:
+    """Replaces top-level keys of a TOML file with encoded values. None removes a key."""
+    text = path.read_text()
+    for key, value in values.items():
+        text = re.sub(rf"^{key} = .*\n", "", text, flags=re.MULTILINE)
+        text = text if value is None else f"{key} = {value}\n{text}"
+    path.write_text(text)
+
+
+def list_threads(pid: int) -> dict[int, str]:
+    """Returns the name of each thread by its id."""
+    names = {}
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(OSError):  # A worker may exit while it is read.
+            names[int(task.name)] = (task / "comm").read_text().strip()
+    return names
+
+
 def pin_nodes(cluster: LocalCluster, role: str, cpus: list[int]) -> None:
-    for node in cluster.get_nodes(role):
-        for task in Path(f"/proc/{cluster.get_pids()[node]}/task").iterdir():
+    for node in cluster.get_nodes(role).values():
+        for thread_id in list_threads(node["pid"]):
             with contextlib.suppress(OSError):  # A worker of io_uring refuses, or has exited.
-                os.sched_setaffinity(int(task.name), cpus)
+                os.sched_setaffinity(thread_id, cpus)
 
 
 @contextlib.contextmanager
@@ -96,7 +119,8 @@ def start_cluster(
         open(os.environ.get("TWINBLK_BENCH_LOG", os.devnull), "a") as log,
         contextlib.redirect_stdout(log),
         contextlib.ExitStack() as loop_devices,
-        LocalCluster(Path(directory) / "cluster") as cluster,
+        LocalCluster(Path(directory) / "cluster",
+                     CLUSTER_LIFETIME_SECONDS + settings.duration_seconds) as cluster,
     ):
         # The shards of one storage node would share the inode lock of its file.
         if "--storage-nodes" not in options:
@@ -174,9 +198,15 @@ def compute_rates(all_samples: list[tuple[float, Counters]], start_time: float,
 
 
 class CpuSampler:
-    """A context manager that samples the CPU time of every node, and host0's counters."""
+    """A context manager that samples the CPU time of every node, and host0's counters.
 
-    def __init__(self, cluster: LocalCluster) -> None:
+    It calls `read_cluster_counters` at every fourth sample.
+    """
+
+    def __init__(self, cluster: LocalCluster,
+                 read_cluster_counters: Callable[[], Counters] = dict) -> None:
+        self._read_cluster_counters = read_cluster_counters
+        self._cluster_samples: list[tuple[float, Counters]] = []
         self._pids = {name: pid for name, pid in cluster.get_pids().items() if pid}
         self._samples: list[tuple[float, dict[str, dict[str, float]]]] = []
         self._counters_path = find_device_counters(get_cache_paths(cluster)[0])
@@ -205,8 +235,15 @@ class CpuSampler:
                 self._device_samples.append(
                     (time.time(), read_device_counters(self._counters_path)))
             with contextlib.suppress(OSError):
-                if counters := read_host_counters(self._metrics_url):
+                if counters := read_metrics(self._metrics_url, "host_"):
                     self._host_samples.append((time.time(), counters))
+            if len(self._samples) % 4 == 0:
+                with contextlib.suppress(OSError, KeyError):  # A node did not answer.
+                    self._cluster_samples.append((time.time(), self._read_cluster_counters()))
+
+    def list_cluster_samples(self, start_time: float,
+                             end_time: float) -> list[tuple[float, Counters]]:
+        return [sample for sample in self._cluster_samples if start_time <= sample[0] <= end_time]
 
     def compute_device_rates(self, start_time: float, end_time: float) -> dict[str, int]:
         """Per second, or nothing if the cache is not on a block device."""
@@ -253,6 +290,10 @@ class BenchRun:
     thread_cores: dict[str, dict[str, float]]  # By node and thread name.
     device_rates: dict[str, int]
     host_rates: Counters
+    cluster_samples: list[tuple[float, Counters]]
+
+    def compute_cluster_rate(self, name: str) -> float:
+        return compute_rates(self.cluster_samples, 0, math.inf).get(name, math.nan)
 
     def get_node_cores(self) -> dict[str, float]:
         return {node: sum(threads.values()) for node, threads in self.thread_cores.items()}
@@ -274,6 +315,8 @@ class BenchRun:
             "read_us": format_latency(group["read"]),
             "generator_lag_us": format_latency(group["scheduling_lag"]),
             "worst_window": round(min(v["worst_window_of_offered"] for v in group["volumes"]), 3),
+            "verified_reads": group.get("verified_read_count"),
+            "wrong_reads": group["wrong_read_count"],
             "read_miss_percent": round(counters.get("read_miss_percent") or 0, 1),
             "log_wrap_count": round(counters.get("log_wrap_count") or 0, 1),
             "destaged_over_written": round(
@@ -289,16 +332,18 @@ class BenchRun:
         } | summarize_host_rates(self.host_rates)
 
 
-def measure_bench(cluster: LocalCluster, settings: Settings, *options: object) -> BenchRun:
+def measure_bench(cluster: LocalCluster, settings: Settings, *options: object,
+                  read_cluster_counters: Callable[[], Counters] = dict) -> BenchRun:
     """Runs `twinblk bench`, which fails on a wrong read."""
-    with CpuSampler(cluster) as sampler:
-        report = cluster.run_json(
-            "bench", "--duration", settings.duration_seconds,
-            *merge_options(options + settings.get_cpu_options(CLIENT_CPUS),
-                           settings.bench_options))
+    with CpuSampler(cluster, read_cluster_counters) as sampler:
+        report = json.loads(cluster.run(
+            "bench", "--json", "--duration", settings.duration_seconds,
+            *merge_options(options + settings.get_cpu_options(CLIENT_CPUS), settings.bench_options),
+            timeout_seconds=CLUSTER_LIFETIME_SECONDS + settings.duration_seconds).stdout)
     interval = report["interval_unix_seconds"]
     return BenchRun(report, sampler.compute_thread_cores(*interval),
-                    sampler.compute_device_rates(*interval), sampler.compute_host_rates(*interval))
+                    sampler.compute_device_rates(*interval), sampler.compute_host_rates(*interval),
+                    sampler.list_cluster_samples(*interval))
 
 
 def run_bench(cluster: LocalCluster, settings: Settings, *options: object) -> Figures:

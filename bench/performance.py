@@ -19,12 +19,16 @@ from pathlib import Path
 
 from cache_devices import measure_reference_writes
 from failure_scenarios import measure_failure
+from full_host import MAX_PARTNER_COUNT, measure_full_host, measure_large_full_host
 from measurement import (CpuSampler, Figures, Settings, add_pin_option,
                          measure_floor, run_bench, run_fio, run_fio_job, start_cluster, sum_cores)
-from width_scenarios import measure_partners, measure_storage_width
+from width_scenarios import measure_storage_width
 
-# The collection of stripes starts after about 40 s of this load.
-FULL_HOST_WARM_UP_SECONDS = 60
+MIN_SCALE = 0.02
+# The summary leaves these out.
+DETAILS = {"medium", "mb_per_second", "large_write_us", "log_wrap_count", "destaged_over_written",
+           "host0_threads", "host_cores", "device_per_second", "generator_lag_us", "read_leaf_hits",
+           "device_writes_per_write", "sends_per_write"}
 
 FIO_JOBS = {
     "depth-1": ["--rw=randwrite", "--bs=4k", "--iodepth=1"],
@@ -32,16 +36,6 @@ FIO_JOBS = {
     "sequential": ["--rw=write", "--bs=1M", "--iodepth=8"],
     "cached-read": ["--rw=randread", "--bs=4k", "--iodepth=1", "--size=32M"],
 }
-
-
-def measure_full_host(settings: Settings) -> Figures:
-    # Hosts that share one disk would measure each other's syncs, so on disk only one is loaded.
-    options = ["--single-host"] if settings.medium.endswith("disk") else []
-    # With two hosts, each mirrors all of the other's writes.
-    with start_cluster(settings, "--hosts", 2, "--cache-size", "4GiB",
-                       "--storage-nodes", 11, "--storage-shards", 1, "--racks", 6) as cluster:
-        return run_bench(cluster, settings, "--working-set", "6GiB", "--keep-volumes",
-                         "--warm-up", FULL_HOST_WARM_UP_SECONDS, *options)
 
 
 def measure_full_host_with_fio(settings: Settings) -> Figures:
@@ -117,9 +111,9 @@ def measure_with_fio(name: str, settings: Settings) -> Figures:
 
 SCENARIOS: dict[str, Callable[[Settings], Figures]] = {
     "floor": measure_floor,
+    "full-host-large": measure_large_full_host,
     "full-host": measure_full_host,
     "full-host-fio": measure_full_host_with_fio,
-    "partners": measure_partners,
     "storage-width": measure_storage_width,
     "no-failure": partial(measure_failure, "host1", None),
     "mirror-failure": partial(measure_failure, "host1", signal.SIGKILL),
@@ -157,7 +151,33 @@ def parse_arguments() -> argparse.Namespace:
     add_pin_option(parser)
     parser.add_argument("--peer", type=shlex.split, metavar="FIO_ARGUMENTS",
                         help="run the fio scenarios on this 2 GiB target instead, OVERWRITING it")
-    return parser.parse_args()
+    parser.add_argument("--partners", type=int, default=1, metavar="N",
+                        choices=range(1, MAX_PARTNER_COUNT + 1),
+                        help="full-host, full-host-large: the hosts that share the mirror traffic")
+    parser.add_argument("--scale", type=float, default=1,
+                        help="full-host-large: multiplies its sizes, dirty time and warm-up; "
+                             f"{MIN_SCALE} to 1. It needs about 100 GB of memory at 1")
+    parser.add_argument("--profile", action="store_true",
+                        help="full-host, full-host-large: add the table of where the time goes, "
+                             "which needs perf and the right to sample the kernel")
+    parser.add_argument("--summary", action="store_true", help="print compact text, not JSON")
+    arguments = parser.parse_args()
+    if not MIN_SCALE <= arguments.scale <= 1:
+        parser.error(f"--scale {arguments.scale} is not from {MIN_SCALE} to 1")
+    if arguments.scale != 1 and set(arguments.scenarios) != {"full-host-large"}:
+        parser.error("--scale applies only to full-host-large")
+    return arguments
+
+
+def format_pairs(figures: Figures) -> str:
+    return " ".join(f"{name}={str(value).replace(' ', '')}" for name, value in figures.items())
+
+
+def format_summary(figures: Figures) -> str:
+    """Returns a line for each row of the time table, and then one for the other figures."""
+    rows = [f"{name}: {format_pairs(row)}" for name, row in figures.get("time_table", {}).items()]
+    return "\n".join([*rows, format_pairs({name: value for name, value in figures.items()
+                                           if name not in {*DETAILS, "time_table"}})])
 
 
 def run_scenarios() -> None:
@@ -166,7 +186,8 @@ def run_scenarios() -> None:
         os.environ["TWINBLK_TMPFS_IO_URING"] = "1"
     settings = Settings(arguments.medium, arguments.disk_directory, arguments.tmpfs_directory,
                         arguments.duration, arguments.cluster_options,
-                        ["--protocol", arguments.protocol, *arguments.bench_options], arguments.pin)
+                        ["--protocol", arguments.protocol, *arguments.bench_options], arguments.pin,
+                        arguments.partners, arguments.scale, arguments.profile)
     for name in arguments.scenarios:
         labels = {"scenario": name, "medium": settings.medium}
         if name in SCENARIOS:
@@ -176,7 +197,8 @@ def run_scenarios() -> None:
             figures = run_fio(arguments.peer, settings, *FIO_JOBS[name])
         else:
             figures = measure_with_fio(name, settings)
-        print(json.dumps(labels | figures), flush=True)
+        figures = labels | figures
+        print(format_summary(figures) if arguments.summary else json.dumps(figures), flush=True)
 
 
 if __name__ == "__main__":

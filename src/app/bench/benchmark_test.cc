@@ -84,6 +84,7 @@ TEST_F(BenchmarkTest, FullHostProfileReportsBothGroups) {
   BenchmarkOptions options = make_options(BenchmarkProfile::kFullHost);
   options.volumes = make_full_host_volumes(true);
   options.rate_scale = 0.02;
+  options.write_sample_interval = 1;
   for (BenchmarkVolume& volume : options.volumes) {
     std::ofstream(export_directory / volume.name).close();
     std::filesystem::resize_file(export_directory / volume.name, kMiB);
@@ -99,7 +100,13 @@ TEST_F(BenchmarkTest, FullHostProfileReportsBothGroups) {
     EXPECT_NEAR(group["offered_paid_iops"], 1200, 400);
     EXPECT_GT(group["write_4k"]["count"], 0);
     EXPECT_GT(group["verified_bytes"], 7 * kMiB);
+    EXPECT_GT(group["verified_read_count"], group["read"]["count"]);
+    EXPECT_GT(group["volumes"][0]["prefill_seconds"], 0);
+    EXPECT_GT(group["volumes"][0]["verification_seconds"], 0);
   }
+  const VolumeReport& busiest = report.groups[0].volumes[0];
+  EXPECT_EQ(busiest.write_samples.size(), busiest.write_4k.count);
+  EXPECT_TRUE(report.groups[1].volumes[0].write_samples.empty());
 }
 
 TEST_F(BenchmarkTest, OverlappingRequestsAndSecondRunWithoutPrefillAreCorrect) {
