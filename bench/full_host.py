@@ -13,8 +13,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from host_counters import Counters, read_metrics, summarize_backend_rates
-from measurement import (CONTROL_CPUS, HOST_SHARD_COUNT, NODE_CPUS, BenchRun, Figures, Settings,
-                         list_threads, measure_bench, set_config_keys, start_cluster)
+from measurement import (HOST_SHARD_COUNT, NODE_CPUS, BenchRun, Figures, Settings,
+                         list_threads, measure_bench, pin_process, set_config_keys, start_cluster)
 from local_cluster import GIB, MIB, LocalCluster
 from metrics_client import get_metrics_urls
 from thread_profile import record_profile
@@ -25,7 +25,8 @@ HOST_CPU_COUNT = HOST_SHARD_COUNT + 1
 MAX_PARTNER_COUNT = 16
 # One partner may hold the log of the busiest volume of both sides.
 PARTNER_CACHE_BYTES = 1536 * MIB
-PARTNER_DIRTY_FRACTION = 0.35
+# The largest share gives the other hosts' small caches the dirty budgets of a large one.
+PEER_DIRTY_FRACTION = "0.35"
 # Without collection, raw space grows by more than one byte for each written byte.
 MAX_SETTLED_RAW_GROWTH = 0.1
 
@@ -40,7 +41,6 @@ class FullHostSizes:
     peer_working_set_bytes: int
     warm_up_seconds: int
     zipf_exponent: float = 0.99
-    drive_bytes: int = 1024 * GIB
     host_keys: dict[str, str] = field(default_factory=dict)
 
 
@@ -54,20 +54,11 @@ def compute_large_sizes(scale: float) -> FullHostSizes:
         return round(size_bytes * scale / MIB) * MIB
 
     return FullHostSizes(
-        scale_size(19 * GB), scale_size(24 * GB), scale_size(14 * GB), scale_size(3 * GB),
+        scale_size(19 * GB), scale_size(24 * GB), scale_size(10 * GB), scale_size(3 * GB),
         warm_up_seconds=round(160 * scale), zipf_exponent=0.95,
-        # A host that defers collection could otherwise fill the memory of a 128 GiB machine.
-        drive_bytes=max(scale_size(11 * GB), 2 * GIB),
         host_keys={"dirty_fraction": "0.25", "destage_delay": f"'{round(2000 * scale)}ms'",
                    "recent_data_size": str(round(26 * MIB * scale)),
                    "leaf_cache_size": str(round(4e6 * scale))})
-
-
-def get_partner_cpus(settings: Settings) -> tuple[list[int], list[int]]:
-    """Returns a CPU for each partner's shard, if they suffice, and the CPUs that remain."""
-    free_cpus = NODE_CPUS[HOST_CPU_COUNT:-1]  # The last one is for the emulated drive.
-    count = settings.partner_count if len(free_cpus) > settings.partner_count else 0
-    return free_cpus[:count], CONTROL_CPUS + free_cpus[count:]
 
 
 def configure_hosts(cluster: LocalCluster, settings: Settings, sizes: FullHostSizes) -> None:
@@ -84,28 +75,26 @@ def configure_hosts(cluster: LocalCluster, settings: Settings, sizes: FullHostSi
         path = cluster.directory / name / "node.toml"
         set_config_keys(path, **sizes.host_keys)
         cache_bytes = sizes.cache_bytes if name == "host0" else sizes.peer_cache_bytes
-        if name != "host0" and settings.partner_count > 1:
+        is_partner = name != "host0" and settings.partner_count > 1
+        if is_partner or cache_bytes < sizes.cache_bytes:
+            set_config_keys(path, dirty_fraction=PEER_DIRTY_FRACTION)
+        if is_partner:
             cache_bytes = max(round(PARTNER_CACHE_BYTES * settings.scale) // MIB, 256) * MIB
             node.update(port_count=1, rack="rack1")
             set_config_keys(path, shards="1", rack="'rack1'", cpus=None,
-                            dirty_fraction=str(PARTNER_DIRTY_FRACTION),
                             metrics_address=f"'127.0.0.1:{node['first_port'] + 1}'",
-                            poll_duration="'500us'" if settings.is_pinned else "'0us'")
+                            poll_duration="'0us'")
         path.write_text(re.sub(r"(?m)^size = \d+", f"size = {cache_bytes}", path.read_text()))
     state_path.write_text(json.dumps(state))
     cluster.start()
 
 
-def pin_partners(cluster: LocalCluster, settings: Settings) -> None:
-    """The partners' other threads share the remaining CPUs with the storage nodes."""
-    shard_cpus, shared_cpus = get_partner_cpus(settings)
+def pin_partners(cluster: LocalCluster) -> None:
+    """Too many to have CPUs of their own, they share the remaining ones with the storage nodes."""
+    shared_cpus = NODE_CPUS[HOST_CPU_COUNT:-1]  # The last one is for the emulated drive.
     for name, node in cluster.get_nodes().items():
-        if name == "host0" or node["role"] not in ("host", "storage"):
-            continue
-        for thread_id, thread_name in list_threads(node["pid"]).items():
-            is_mirror = node["role"] == "host" and thread_name.startswith("shard") and shard_cpus
-            with contextlib.suppress(OSError):  # A worker of io_uring refuses, or has exited.
-                os.sched_setaffinity(thread_id, [shard_cpus.pop()] if is_mirror else shared_cpus)
+        if name != "host0" and node["role"] in ("host", "storage"):
+            pin_process(node["pid"], shared_cpus)
 
 
 def confine_measured_host(cluster: LocalCluster) -> None:
@@ -128,11 +117,11 @@ def start_full_host(settings: Settings, sizes: FullHostSizes) -> Iterator[LocalC
     with start_cluster(
         settings, "--hosts", 1 + settings.partner_count, "--host-shards", HOST_SHARD_COUNT,
         "--cache-size", "64MiB", "--storage-nodes", 11, "--storage-shards", 1, "--racks", 6,
-        "--storage-size", sizes.drive_bytes, emulated_drive_count=1 if has_partners else None,
+        emulated_drive_count=1 if has_partners else None,
         configure=lambda cluster: configure_hosts(cluster, settings, sizes),
     ) as cluster:
         if settings.is_pinned and has_partners:
-            pin_partners(cluster, settings)
+            pin_partners(cluster)
         if settings.is_pinned:
             confine_measured_host(cluster)
         yield cluster

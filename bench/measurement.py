@@ -97,11 +97,15 @@ def list_threads(pid: int) -> dict[int, str]:
     return names
 
 
+def pin_process(pid: int, cpus: list[int]) -> None:
+    for thread_id in list_threads(pid):
+        with contextlib.suppress(OSError):  # A worker of io_uring refuses, or has exited.
+            os.sched_setaffinity(thread_id, cpus)
+
+
 def pin_nodes(cluster: LocalCluster, role: str, cpus: list[int]) -> None:
     for node in cluster.get_nodes(role).values():
-        for thread_id in list_threads(node["pid"]):
-            with contextlib.suppress(OSError):  # A worker of io_uring refuses, or has exited.
-                os.sched_setaffinity(thread_id, cpus)
+        pin_process(node["pid"], cpus)
 
 
 @contextlib.contextmanager
@@ -318,6 +322,7 @@ class BenchRun:
             "verified_reads": group.get("verified_read_count"),
             "wrong_reads": group["wrong_read_count"],
             "read_miss_percent": round(counters.get("read_miss_percent") or 0, 1),
+            "dirty_budget_mb": round(counters.get("dirty_budget_bytes", 0) / 1e6),
             "log_wrap_count": round(counters.get("log_wrap_count") or 0, 1),
             "destaged_over_written": round(
                 counters.get("destaged_bytes", 0) / max(1, counters.get("write_bytes", 0)), 2),

@@ -156,7 +156,7 @@ def parse_arguments() -> argparse.Namespace:
                         help="full-host, full-host-large: the hosts that share the mirror traffic")
     parser.add_argument("--scale", type=float, default=1,
                         help="full-host-large: multiplies its sizes, dirty time and warm-up; "
-                             f"{MIN_SCALE} to 1. It needs about 100 GB of memory at 1")
+                             f"{MIN_SCALE} to 1. It needs up to 125 GB of memory at 1")
     parser.add_argument("--profile", action="store_true",
                         help="full-host, full-host-large: add the table of where the time goes, "
                              "which needs perf and the right to sample the kernel")
