@@ -136,9 +136,31 @@ TEST_F(RepeatedGuestWriteTest, DoesNotUndoAPartialOverwrite) {
   write_through_nbd(kSectorBytes);
   reconnect_client();
   ASSERT_EQ(collect_completions(1), Heads{0});
-  const std::string blocks = read_blocks();
-  expect_at_most("wrong_block_count", (blocks[0] != 'N' ? 1 : 0) + (blocks[1] != 'R' ? 1 : 0), 0,
-                 ExpectedFailure{.regression_limit = 1});
+  EXPECT_EQ(read_blocks(), "NR");
+}
+
+TEST_F(RepeatedGuestWriteTest, DoesNotUndoTwoPartialOverwrites) {
+  interrupt_guest_write(/*is_applied=*/true);
+  write_through_nbd(kSectorBytes);
+  send_bytes(socket, nbd::encode_string(nbd::RequestHeader{
+                         .type = nbd::kCommandWriteZeroes, .offset = 1000, .length = 1}));
+  server.run_iterations();
+  const Buffer expected = read_volume({0, kTwoPages.size_bytes});
+  reconnect_client();
+  ASSERT_EQ(collect_completions(1), Heads{0});
+  EXPECT_TRUE(
+      std::ranges::equal(read_volume({0, kTwoPages.size_bytes}).get_bytes(), expected.get_bytes()));
+}
+
+TEST_F(RepeatedGuestWriteTest, WaitsForAnUnfinishedPartialOverwrite) {
+  interrupt_guest_write(/*is_applied=*/true);
+  server.volume.set_stalled(true);
+  write_through_nbd(kSectorBytes);
+  reconnect_client();
+  server.run_iterations();
+  server.volume.set_stalled(false);
+  ASSERT_EQ(collect_completions(1), Heads{0});
+  EXPECT_EQ(read_blocks(), "NR");
 }
 
 TEST_F(RepeatedGuestWriteTest, IsNotLostToTwoOverwritesThatTogetherCoverABlock) {
@@ -194,7 +216,80 @@ TEST_F(RepeatedGuestWriteTest, DoesNotTemporarilyUndoALaterWriteThatIsRepeatedLa
   ASSERT_EQ(collect_completions(1, 0), Heads{0});
   ASSERT_EQ(collect_completions(1, 1), Heads{0});
   EXPECT_EQ(read_blocks(), "NR");
-  expect_at_most("wrong_block_count", wrong_block_count, 0, ExpectedFailure{.regression_limit = 1});
+  EXPECT_EQ(wrong_block_count, 0);
+}
+
+// Queue 0 has an unfinished write of two blocks, and queue 1 a later one of the first block. Only
+// queue 0 is enabled again.
+class TwoRepeatedGuestWritesTest : public RepeatedGuestWriteTest {
+ protected:
+  TwoRepeatedGuestWritesTest() {
+    server.volume.set_full(true);
+    submit_two_blocks();
+    client.get_memory()[kTwoPages.size_bytes] = std::byte{'N'};
+    submit_request(0, VIRTIO_BLK_T_OUT, 0, {{.size_bytes = kBlockSize, .offset = 2 * kBlockSize}},
+                   /*queue_index=*/1);
+    server.run_iterations();
+    server.restart_server();
+    server.volume.set_full(false);
+    EXPECT_TRUE(client.connect_to_server(server.get_socket_path()).is_ok());
+    EXPECT_TRUE(client.start_device(/*should_enable=*/false).is_ok());
+    enable_ring(0);
+  }
+
+  void enable_ring(std::uint32_t queue_index) {
+    send_command(MessageType::kSetRingEnable, encode_payload(RingState{queue_index, 1}));
+    server.run_iterations();
+  }
+};
+
+TEST_F(TwoRepeatedGuestWritesTest, FirstIsNotAcknowledgedBeforeTheSecondHasTakenEffect) {
+  server.volume.set_full(true);
+  enable_ring(1);
+  server.volume.set_full(false);
+  EXPECT_EQ(collect_completions(1), Heads{});
+  server.volume.admit_waiting_write();
+  ASSERT_TRUE(server.volume.commit_admitted_write());
+  ASSERT_EQ(collect_completions(1), Heads{0});
+  EXPECT_EQ(read_blocks(), "NR");
+}
+
+TEST_F(TwoRepeatedGuestWritesTest, FirstIsNotLostIfTheSecondFails) {
+  server.volume.set_stalled(true);
+  server.volume.set_error({ErrorCode::kIoError, "injected"});
+  enable_ring(1);
+  server.volume.set_stalled(false);
+  ASSERT_EQ(collect_completions(1, 1), Heads{0});
+  ASSERT_EQ(collect_completions(1), Heads{0});
+  server.volume.set_error({});
+  EXPECT_EQ(read_blocks(), "RR");
+}
+
+TEST_F(TwoRepeatedGuestWritesTest, FirstCompletesIfTheSecondRingIsNeverEnabled) {
+  const TimePoint deadline = loop->get_time() + std::chrono::seconds(60);
+  while (collect_completions(1).empty()) {
+    ASSERT_LT(loop->get_time(), deadline);
+    wait_for(loop->sleep_for(std::chrono::milliseconds(100)));
+  }
+  EXPECT_EQ(read_blocks(), "RR");
+}
+
+TEST_F(TwoRepeatedGuestWritesTest, StopOfTheFirstRingDoesNotWaitForTheSecond) {
+  EXPECT_EQ(stop_ring(0), 1);
+  EXPECT_EQ(read_blocks(), "RR");
+}
+
+// Three writes take more than the export's budget, and each waits for the next.
+TEST_F(RepeatedGuestWriteTest, OverlappingWritesDoNotDeadlockOnTheBudget) {
+  server.volume.set_stalled(true);
+  for (const std::uint16_t head : std::array<std::uint16_t, 3>{0, 4, 8}) {
+    submit_request(head, VIRTIO_BLK_T_OUT, 0, {{.size_bytes = kMaxRequestBytes}});
+  }
+  server.run_iterations();
+  server.restart_server();
+  server.volume.set_stalled(false);
+  reconnect_client();
+  EXPECT_EQ(collect_completions(3), (Heads{8, 4, 0}));
 }
 
 // Both writes have taken effect when the host ends, and the overwrite is not repeated.

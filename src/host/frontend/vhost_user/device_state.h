@@ -11,6 +11,7 @@
 #include "host/frontend/connection_group.h"
 #include "host/frontend/vhost_user/frontend_arbiter.h"
 #include "host/frontend/vhost_user/ring/guest_memory.h"
+#include "host/frontend/vhost_user/ring/repetition_order.h"
 #include "io/device/mapped_copy.h"
 #include "io/loop/uring_event_loop.h"
 #include "io/net/socket.h"
@@ -46,6 +47,7 @@ struct ExportState {
   std::shared_ptr<OverwriteTracker> overwrites;
   // By index. Only the unfinished requests of the other queues began before all overwrites.
   std::bitset<kMaxQueueCount> fetched_queues;
+  RepetitionOrder repetition_order;
   Semaphore budget{kBudgetBytes};
   std::size_t deferred_request_count = 0;  // See RequestQueue::serve_deferred_request().
   std::shared_ptr<MappingBudget> mapping_budget = std::make_shared<MappingBudget>();

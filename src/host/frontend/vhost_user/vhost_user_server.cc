@@ -68,13 +68,14 @@ class Server final : public Export {
  private:
   Future<> track_overwrites() {
     constexpr Duration kOwnerPollInterval = std::chrono::seconds(1);
-    shared_.overwrites = shared_.group->get_overwrites().start_tracking();
+    shared_.overwrites = shared_.group->get_overwrites().start_tracking(shared_.volume);
     // A frontend may enable one ring before it starts the next.
     for (bool has_fetched = false; !has_fetched && shared_.arbiter.has_owner();) {
       has_fetched = shared_.fetched_queues.any();
       co_await shared_.loop.sleep_for(kOwnerPollInterval);
     }
     shared_.overwrites.reset();
+    shared_.repetition_order.clear_expected_queues();
   }
 
   Future<> serve_connection(std::unique_ptr<Socket> socket) {

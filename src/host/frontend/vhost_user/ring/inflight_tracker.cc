@@ -37,6 +37,18 @@ bool InflightTracker::is_initialized() const {
   return data_ != nullptr && load_shared<std::uint16_t>(data_ + kVersionOffset) != 0;
 }
 
+bool InflightTracker::has_unfinished_requests() const {
+  if (!is_initialized()) {
+    return false;
+  }
+  for (std::uint16_t head = 0; head < kMaxRingSize; ++head) {
+    if (load_shared<std::uint8_t>(get_entry(head) + kIsInflightOffset) != 0) {
+      return true;
+    }
+  }
+  return false;
+}
+
 Result<std::vector<std::uint16_t>> InflightTracker::recover_heads(std::uint16_t ring_size,
                                                                   std::uint16_t used_index) {
   std::vector<std::uint16_t> heads;

@@ -28,6 +28,8 @@ class InflightTracker {
   // True if a ring was started with this region before, so that it lists every unfinished request.
   bool is_initialized() const;
   bool is_unused() const { return is_recording() && !is_initialized(); }
+  // It may also be true if only a finished batch is listed.
+  bool has_unfinished_requests() const;
   // Returns the heads that were fetched and are not in the used ring, in the order of fetching.
   Result<std::vector<std::uint16_t>> recover_heads(std::uint16_t ring_size,
                                                    std::uint16_t used_index);

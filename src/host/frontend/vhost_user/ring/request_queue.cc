@@ -93,9 +93,7 @@ void RequestQueue::update_mapping() {
     if (ring.is_ok()) {
       ring_ = *std::move(ring);
       device_.frontend.state->restore_size_tag(ring_->get_size_tag());
-      overwrites_ = ring_->has_resubmissions() && !shared_.fetched_queues.test(index_)
-                        ? shared_.overwrites
-                        : nullptr;
+      prepare_repetitions();
       requests_.resize(options_.size);
       small_requests_.resize(options_.size);
     }
@@ -107,6 +105,23 @@ void RequestQueue::update_mapping() {
     halt_queue(status);
   }
   notify_volume_of_start();
+}
+
+void RequestQueue::prepare_repetitions() {
+  if (!shared_.overwrites || shared_.fetched_queues.test(index_)) {
+    return;
+  }
+  for (std::uint32_t index = 0; index < kMaxQueueCount; ++index) {
+    if (!shared_.fetched_queues.test(index) &&
+        InflightTracker(device_.inflight_region, index).has_unfinished_requests()) {
+      shared_.repetition_order.add_expected_queue(index);
+    }
+  }
+  if (ring_->has_resubmissions()) {
+    overwrites_ = shared_.overwrites;
+  } else {
+    shared_.repetition_order.remove_expected_queue(index_);
+  }
 }
 
 Status RequestQueue::start_queue(FileDescriptor kick_descriptor) {
@@ -149,6 +164,8 @@ void RequestQueue::release_export() {
 
 Future<std::uint16_t> RequestQueue::stop_queue() {
   is_stopping_ = true;
+  // The frontend enables no other ring until this one has stopped.
+  shared_.repetition_order.clear_expected_queues();
   // The position in the available ring cannot describe requests that an earlier process fetched.
   start_polling();
   while (inflight_count_ > 0 || (ring_ && ring_->has_resubmissions() && !is_halted_)) {
@@ -272,11 +289,15 @@ bool RequestQueue::fetch_requests() {
   }
   is_fetching_ = true;
   shared_.fetched_queues.set(index_);
+  const bool was_repeating = overwrites_ != nullptr;
   std::uint64_t cost_bytes = 0;
   do {
     cost_bytes += fetch_request();
   } while (cost_bytes < kMaxFetchCostBytes && has_request());
   is_fetching_ = false;
+  if (was_repeating && !overwrites_) [[unlikely]] {
+    shared_.repetition_order.remove_expected_queue(index_);
+  }
   if (device_.is_reported_as_stopped && ring_->has_new_request()) [[unlikely]] {
     device_.frontend.state->may_be_stopped = false;
     device_.report_guest_state();
@@ -325,8 +346,13 @@ std::uint64_t RequestQueue::fetch_request() {
   const std::uint16_t head = request.chain.head;
   std::shared_ptr<OverwriteTracker> overwrites =
       ring_->has_resubmissions() ? overwrites_ : std::move(overwrites_);
-  if (size_refresh.is_pending()) [[unlikely]] {
-    requests_[head] = serve_deferred_request(std::move(request), std::move(size_refresh));
+  if (request.operation != Operation::kWrite && request.operation != Operation::kWriteZeroes) {
+    overwrites.reset();
+  }
+  if (size_refresh.is_pending() || (overwrites && !shared_.repetition_order.is_full()))
+      [[unlikely]] {
+    requests_[head] =
+        serve_deferred_request(std::move(request), std::move(size_refresh), std::move(overwrites));
     return cost_bytes;
   }
   Future<Semaphore::Permit> permit = shared_.budget.acquire(cost_bytes);
@@ -378,12 +404,19 @@ Future<Status> RequestQueue::submit_modification(ByteRange range, Buffer data) {
       range, shared_.volume.modify_range(range, std::move(data), make_submitter_id(this)));
 }
 
+FetchCounter RequestQueue::get_fetch_counter(const BlockRequest& request) {
+  FetchCounter counter{};
+  device_.access_memory(
+      [&] { counter = FetchCounter{ring_->get_fetch_counter(request.chain.head)}; });
+  return counter;
+}
+
 // It is an overwrite only for the repeated writes that were fetched before it.
 Future<Status> RequestQueue::repeat_modification(ByteRange range, Buffer data,
                                                  OverwriteTracker& overwrites,
                                                  FetchCounter counter) {
   std::vector<Future<Status>> parts;
-  for (const ByteRange& part : overwrites.list_remaining_parts(range, counter)) {
+  for (const ByteRange& part : overwrites.list_remaining_parts(range, data, counter)) {
     Buffer slice =
         data.is_empty() ? data : data.get_slice(part.offset - range.offset, part.size_bytes);
     parts.push_back(overwrites.track_modification(
@@ -427,8 +460,7 @@ Future<> RequestQueue::serve_request(BlockRequest request, Future<Semaphore::Per
       }
       FetchCounter counter{};
       if (overwrites) [[unlikely]] {
-        device_.access_memory(
-            [&] { counter = FetchCounter{ring_->get_fetch_counter(request.chain.head)}; });
+        counter = get_fetch_counter(request);
         while (overwrites->has_pending_overwrite(request.range, counter)) {
           co_await overwrites->wait_for_change();
         }
@@ -456,17 +488,29 @@ Future<> RequestQueue::serve_request(BlockRequest request, Future<Semaphore::Per
   complete_request(request);
 }
 
-Future<> RequestQueue::serve_deferred_request(BlockRequest request, Future<> size_refresh) {
-  ++shared_.deferred_request_count;
-  const absl::Cleanup decrement_count = [this] { --shared_.deferred_request_count; };
-  co_await size_refresh;
-  request.validate_range(shared_.volume.get_size_bytes());
+Future<> RequestQueue::serve_deferred_request(BlockRequest request, Future<> size_refresh,
+                                              std::shared_ptr<OverwriteTracker> overwrites) {
+  std::optional<RepetitionOrder::Entry> repetition;
+  if (overwrites) {
+    repetition.emplace(shared_.repetition_order, request.get_remaining_range(),
+                       get_fetch_counter(request));
+  }
+  const std::size_t deferred_count = size_refresh.is_pending() ? 1 : 0;
+  shared_.deferred_request_count += deferred_count;
+  const absl::Cleanup decrement_count = [&] { shared_.deferred_request_count -= deferred_count; };
+  if (deferred_count > 0) {
+    co_await size_refresh;
+    request.validate_range(shared_.volume.get_size_bytes());
+  }
+  if (repetition) {
+    co_await repetition->wait_for_later_entries();
+  }
   while (!shared_.group->may_start_request(device_, request.get_remaining_range())) {
     co_await shared_.group->wait_for_progress();
   }
   Future<Semaphore::Permit> permit = shared_.budget.acquire(get_cost_bytes(request));
   co_await wait_for_any(permit);
-  co_await serve_request(std::move(request), std::move(permit));
+  co_await serve_request(std::move(request), std::move(permit), std::move(overwrites));
 }
 
 void RequestQueue::complete_request(const BlockRequest& request) {

@@ -77,6 +77,8 @@ class RequestQueue final {
   };
 
   Future<> wait_until_unblocked();
+  // Requires a MappedAccess, and a `ring_` that has just started.
+  void prepare_repetitions();
   void notify_volume_of_start();
   void release_export();
   void set_halted(bool is_halted, bool is_refused = false);
@@ -92,15 +94,18 @@ class RequestQueue final {
   // Returns the cost of the request in bytes, or zero if it stays in the ring.
   std::uint64_t fetch_request();
   // For any request. A FetchedRequest serves small ones without a coroutine.
-  // `overwrites` is set if an earlier process may have executed it.
+  // `overwrites` is set for a modification that an earlier process may have executed.
   Future<> serve_request(BlockRequest request, Future<Semaphore::Permit> permit,
                          std::shared_ptr<OverwriteTracker> overwrites = nullptr);
+  FetchCounter get_fetch_counter(const BlockRequest& request);
   // Submits the parts of the write that `overwrites` leaves.
   Future<Status> repeat_modification(ByteRange range, Buffer data, OverwriteTracker& overwrites,
                                      FetchCounter counter);
   Future<Status> submit_modification(ByteRange range, Buffer data);
-  // For a request beyond the volume's known size. Later ones pass it.
-  Future<> serve_deferred_request(BlockRequest request, Future<> size_refresh);
+  // For a repeated modification, and for a request beyond the volume's known size, whose
+  // `size_refresh` is pending. It waits without a budget, and later requests pass it.
+  Future<> serve_deferred_request(BlockRequest request, Future<> size_refresh,
+                                  std::shared_ptr<OverwriteTracker> overwrites);
   void complete_request(const BlockRequest& request);
   void publish_completions();
 
