@@ -62,3 +62,22 @@ so the report would advise the removal of indexes that it needs. No deletion of 
 
 The same tester showed the accepted false report with `verify_reports_leftover_of_resumed_old_backup.py`: 4020294 resumes a creation with another parent, and leaves the first attempt's index. A removed
 manifest leaves the same objects, so nothing can tell them apart, and without the report a deletion loses data. The message names both causes. `IndexOfItsResumedCreationIsNoProblem` is an expected failure.
+
+## Deletions whose indexes are unknown
+
+**Cause.** An empty marker explained every unreferenced index, so five kinds of deletion freed the data of a removed manifest: of a damaged backup, of an incomplete one of 4020294, after its
+resumption, after an interrupted deletion by that release, and from a full repository. This replaces the last sentence of the limits above.
+
+**Fix.** A marker explains only the indexes that it names, so data stays when in doubt. A deletion from a full repository uses the marker that it has in memory. Markers are never empty now, since
+38b6b234 reads an empty one the old way. `EveryDeletionKeepsTheDataOfARemovedManifest` covers the five cases, and each failed before.
+
+**Rejected.** Attributing an index to the deleted snapshot by its packs' ids, which hash the snapshot. A later backup shares those packs, so it is sound only for an incomplete backup, and an index does
+not name its region, so it costs a hash for each pack and region.
+
+**Wrong guess.** Only damage makes a manifest's indexes unknown. One failed read did too, which `InterruptedOrConcurrentDeletionsLeaveNoOrphan` showed, so that read is repeated once.
+
+**Cost.** Such a deletion leaves its own indexes of 4020294 as orphans. `verify` names them, and the operator removes them. Backups of later releases are unaffected.
+
+**Changed tests.** `ResumedOrDeletedCreationLeavesNoOrphan` required the deletion that loses the data. Its successor, `IndexesOfItsResumedOrDeletedCreationStayUntilTheyAreRemoved`, requires that exactly
+those indexes are named and that their removal frees everything. `ItsDeletionOfAConfirmedBackup*` imitated the program of 4020294 by removing only the manifest. It now removes the data too, as that program
+does, and has the same assertions.

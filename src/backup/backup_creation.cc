@@ -9,6 +9,7 @@
 
 #include "backup/backup_deletion.h"
 #include "backup/group_roster.h"
+#include "backup/orphaned_indexes.h"
 #include "backup/task_pool.h"
 
 namespace twinblk::backup {
@@ -113,10 +114,10 @@ class BackupWriter {
     if (is_resumed) {
       RETURN_IF_ERROR(write_retry_marker(repository_, entry_));
     }
-    // Release 4020294 began it, and its indexes would remain as orphans.
+    // Release 4020294 began it, and the marker makes the collection remove its unused packs.
     if (is_resumed && report_.manifest.instance() == 0) {
-      RETURN_IF_ERROR(
-          repository_.write_message(entry_.make_key(kDeletedDirectory), proto::BackupDeletion()));
+      RETURN_IF_ERROR(repository_.write_message(entry_.make_key(kDeletedDirectory),
+                                                make_deletion_marker(repository_, entry_)));
     }
     RETURN_IF_ERROR(update_roster(repository_, entry_.group, {entry_}));
     Result<GroupInventory> inventory = read_inventory(repository_, entry_);

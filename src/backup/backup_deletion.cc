@@ -238,24 +238,12 @@ Result<bool> collect_group(const Repository& repository, const BackupEntry& entr
   return is_collected;
 }
 
-// In a full repository, an earlier deletion may have left no marker either. So one that does not
-// fit is cleared, which frees every unreferenced object.
-Status write_deletion_marker(const Repository& repository, const BackupEntry& entry,
-                             proto::BackupDeletion& marker) {
-  Status status = write_marker(repository, entry, kDeletedDirectory, marker);
-  if (status.get_code() != ErrorCode::kNoSpace) {
-    return status;
-  }
-  marker.Clear();
-  return {};
-}
-
 // Returns whether the entry needs a cancellation marker that did not fit.
 Result<bool> remove_entry(const Repository& repository, const BackupEntry& entry,
-                          proto::BackupDeletion& marker) {
+                          const proto::BackupDeletion& marker) {
   // This marker lets a repeated command find the group. A concurrent collection may remove it while
   // the entry still exists, so it is written again.
-  RETURN_IF_ERROR(write_deletion_marker(repository, entry, marker));
+  RETURN_IF_ERROR(ignore_no_space(write_marker(repository, entry, kDeletedDirectory, marker)));
   Status cancellation;
   for (const char* directory : {kIncompleteDirectory, kRetriedDirectory}) {
     const Result<bool> may_get_manifest = repository.has_object(entry.make_key(directory));
@@ -271,7 +259,7 @@ Result<bool> remove_entry(const Repository& repository, const BackupEntry& entry
                                 kConfirmedDirectory, kRetriedDirectory}) {
     RETURN_IF_ERROR(repository.store.delete_object(entry.make_key(directory)));
   }
-  RETURN_IF_ERROR(write_deletion_marker(repository, entry, marker));
+  RETURN_IF_ERROR(ignore_no_space(write_marker(repository, entry, kDeletedDirectory, marker)));
   return !cancellation.is_ok();
 }
 

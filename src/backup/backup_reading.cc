@@ -178,10 +178,10 @@ Status report_orphaned_indexes(const Repository& repository, const Verifier& ver
     RETURN_IF_ERROR(keys);
     for (const std::string& key : *keys) {
       report.problems.push_back(fmt::format(
-          "no backup references the index {}, so a manifest {}*-{}-* may be missing, or release "
-          "4020294 has left it in a resumed or cancelled creation; recover the manifest, or remove "
-          "the index if `backup list` lacks no backup, and the volume's next deletion frees its "
-          "data",
+          "no backup references the index {}, so a manifest {}*-{}-* may be missing, or it remains "
+          "of a resumed or cancelled creation of release 4020294, or of a damaged backup; recover "
+          "the manifest, or remove the index if `backup list` lacks no backup, and the volume's "
+          "next deletion frees its data",
           key, kCompleteDirectory, group));
     }
   }

@@ -24,6 +24,9 @@ class MemoryStore final : public ObjectStore {
                       ExistingFile existing_object) override {
     RETURN_IF_ERROR(before_request());
     const std::lock_guard lock(mutex_);
+    if (is_full) {
+      return {ErrorCode::kNoSpace, key};
+    }
     if (existing_object == ExistingFile::kKeep && objects.contains(key)) {
       return {ErrorCode::kAlreadyExists, key};
     }
@@ -51,6 +54,7 @@ class MemoryStore final : public ObjectStore {
   }
 
   std::map<std::string, std::string> objects;
+  bool is_full = false;
   std::function<Status()> before_request = [] { return Status(); };
 
  private:

@@ -39,18 +39,19 @@ Status remove_explained_ids(const Repository& repository, const BackupEntry& ent
 }  // namespace
 
 proto::BackupDeletion make_deletion_marker(const Repository& repository, const BackupEntry& entry) {
-  auto manifest = repository.read_manifest(entry);
-  const bool is_incomplete = manifest.get_status().get_code() == ErrorCode::kNotFound;
-  if (is_incomplete) {
-    manifest = repository.read_manifest(entry, kIncompleteDirectory);
-  }
   proto::BackupDeletion marker;
-  // Only release 4020294 has no instances. A manifest that cannot be read can still be deleted.
-  if (!manifest.is_ok() || (is_incomplete && manifest->instance() == 0)) {
-    return marker;
-  }
-  // No object has this id. It keeps the marker of a backup without regions from being empty.
+  // No object has this id. Earlier releases free every orphan for an empty marker.
   marker.add_object_ids(entry.snapshot_id);
+  auto manifest = repository.read_manifest(entry);
+  // A transient error would turn the backup's indexes into orphans.
+  if (!manifest.is_ok() && !is_damage(manifest.get_status())) {
+    manifest = repository.read_manifest(entry);
+  }
+  // A manifest that cannot be read can still be deleted. A concurrent deletion may have read it.
+  if (!manifest.is_ok()) {
+    auto stored = repository.read_message<proto::BackupDeletion>(entry.make_key(kDeletedDirectory));
+    return stored.is_ok() && !stored->object_ids().empty() ? *std::move(stored) : marker;
+  }
   for (const proto::BackupManifest::Region& region : manifest->regions()) {
     marker.add_object_ids(region.object_id());
   }
@@ -80,9 +81,6 @@ Result<std::set<std::string>> select_orphaned_indexes(
   // The temporary files of a directory store have longer names.
   std::erase_if(ids, [](const std::string& id) { return id.size() != kIdLength; });
   for (const proto::BackupDeletion& marker : markers) {
-    if (marker.object_ids().empty()) {
-      return std::set<std::string>();
-    }
     for (const std::string& id : marker.object_ids()) {
       RETURN_IF_ERROR(remove_explained_ids(repository, entry, id, ids));
     }

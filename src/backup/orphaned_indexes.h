@@ -12,14 +12,14 @@
 namespace twinblk::backup {
 
 // Returns the contents of the entry's object in kDeletedDirectory: an id for each index that its
-// deletion frees. It is empty if they are unknown, like the marker of release 4020294.
+// deletion is known to free.
 proto::BackupDeletion make_deletion_marker(const Repository& repository, const BackupEntry& entry);
 
 // Omits those that no longer exist. A damaged one is empty.
 Result<std::vector<proto::BackupDeletion>> read_deletion_markers(
     const Repository& repository, const std::vector<BackupEntry>& entries);
 
-// Returns those among the `unreferenced_ids` of the entry's group. An empty marker explains all.
+// Returns those among the `unreferenced_ids` of the entry's group.
 Result<std::set<std::string>> select_orphaned_indexes(
     const Repository& repository, const BackupEntry& entry,
     const std::vector<std::string>& unreferenced_ids,

@@ -185,6 +185,14 @@ class EarlierReleaseTest : public RepositoryTest {
   auto extract_manifest(const char* name) {
     return store_.objects.extract(repository_.find_backup(name)->make_key(kCompleteDirectory));
   }
+  // As if the creation had stopped before its manifest.
+  void make_incomplete(std::size_t index) {
+    const std::string name = fmt::format("vm@{}", index);
+    const std::string key = repository_.find_backup(name)->make_key(kIncompleteDirectory);
+    extract_manifest(name.c_str());
+    ASSERT_TRUE(
+        repository_.write_message(key, MemorySnapshot(history_, index).get_description()).is_ok());
+  }
   std::vector<std::string> list_problems() {
     return verify_backups(repository_, "", ignore_progress)->problems;
   }
@@ -252,19 +260,35 @@ TEST_F(EarlierReleaseTest, RemovedManifestIsReportedBesideADamagedBackup) {
                   ExpectedFailure{.regression_limit = 1});
 }
 
-// Nothing says which indexes a damaged manifest had.
 TEST_F(EarlierReleaseTest, EveryDeletionKeepsTheDataOfARemovedManifest) {
-  int lost_backup_count = 0;
-  for (const bool is_damaged : {false, true}) {
+  const auto damage_backup = [&] {
+    store_.objects[repository_.find_backup("vm@1")->make_key(kCompleteDirectory)] += "x";
+  };
+  const auto resume_creation = [&] {
+    make_incomplete(1);
+    ASSERT_TRUE(create_numbered_backup(1).is_ok());
+  };
+  const auto add_marker_of_earlier_release = [&] {
+    const std::string key = repository_.find_backup("vm@1")->make_key(kDeletedDirectory);
+    extract_manifest("vm@1");
+    ASSERT_TRUE(repository_.write_message(key, proto::BackupDeletion()).is_ok());
+  };
+  const std::map<std::string, std::function<void()>> preparations{
+      {"intact", [] {}},
+      {"damaged", damage_backup},
+      {"incomplete", [&] { make_incomplete(1); }},
+      {"resumed", resume_creation},
+      {"interrupted deletion", add_marker_of_earlier_release},
+      {"full", [&] { store_.is_full = true; }}};
+  for (const auto& [state, prepare] : preparations) {
     reset_earlier_repository();
     auto manifest = extract_manifest("vm@0");
-    store_.objects[repository_.find_backup("vm@1")->make_key(kCompleteDirectory)] +=
-        is_damaged ? "x" : "";
-    ASSERT_TRUE(delete_numbered_backup(1).is_ok());
+    prepare();
+    ASSERT_TRUE(delete_numbered_backup(1).is_ok()) << state;
+    store_.is_full = false;
     store_.objects.insert(std::move(manifest));
-    lost_backup_count += read_block_values(repository_, "vm@0").is_ok() ? 0 : 1;
+    EXPECT_TRUE(read_block_values(repository_, "vm@0").is_ok()) << state;
   }
-  expect_at_most("lost_backup_count", lost_backup_count, 0, ExpectedFailure{.regression_limit = 1});
 }
 
 TEST_F(EarlierReleaseTest, InterruptedOrConcurrentDeletionsLeaveNoOrphan) {
@@ -284,16 +308,28 @@ TEST_F(EarlierReleaseTest, InterruptedOrConcurrentDeletionsLeaveNoOrphan) {
   }
 }
 
-TEST_F(EarlierReleaseTest, ResumedOrDeletedCreationLeavesNoOrphan) {
+// A removed manifest would leave the same indexes.
+TEST_F(EarlierReleaseTest, IndexesOfItsResumedOrDeletedCreationStayUntilTheyAreRemoved) {
   for (const bool is_resumed : {false, true}) {
     reset_earlier_repository();
-    const std::string key = repository_.find_backup("vm@1")->make_key(kIncompleteDirectory);
-    extract_manifest("vm@1");
-    ASSERT_TRUE(
-        repository_.write_message(key, MemorySnapshot(history_, 1).get_description()).is_ok());
+    const BackupEntry entry = *repository_.find_backup("vm@1");
+    const proto::BackupManifest manifest = *repository_.read_manifest(entry);
+    make_incomplete(1);
     EXPECT_THAT(list_problems(), testing::IsEmpty());
     ASSERT_TRUE(is_resumed ? create_numbered_backup(1).is_ok() : delete_numbered_backup(1).is_ok());
+    const std::vector<std::string> problems = list_problems();
+    std::size_t removed_count = 0;
+    for (const proto::BackupManifest::Region& region : manifest.regions()) {
+      const std::string key = entry.make_data_key(region.object_id());
+      if (testing::Value(problems, testing::Contains(HasSubstr(key)))) {
+        removed_count += store_.objects.erase(key);
+      }
+    }
+    EXPECT_GT(removed_count, 0);
+    EXPECT_EQ(removed_count, problems.size());
     EXPECT_THAT(list_problems(), testing::IsEmpty());
+    ASSERT_TRUE(delete_numbered_backup(1).is_ok() && delete_numbered_backup(0).is_ok());
+    EXPECT_THAT(list_data_objects(), testing::IsEmpty());
   }
 }
 
@@ -314,7 +350,12 @@ TEST_F(EarlierReleaseTest, IndexOfItsResumedCreationIsNoProblem) {
 
 TEST_F(EarlierReleaseTest, ItsDeletionOfAConfirmedBackupIsNamedAsAPossibleCause) {
   ASSERT_TRUE(create_numbered_backup(1).is_ok());
-  const std::string key = extract_manifest("vm@0").key();
+  // That program removes the manifest and its data, but not the confirmation.
+  const BackupEntry entry = *repository_.find_backup("vm@0");
+  auto confirmation = store_.objects.extract(entry.make_key(kConfirmedDirectory));
+  ASSERT_TRUE(delete_numbered_backup(0).is_ok());
+  store_.objects.insert(std::move(confirmation));
+  const std::string key = entry.make_key(kCompleteDirectory);
   EXPECT_THAT(list_problems(), testing::ElementsAre(HasSubstr("backup delete " + key)));
   ASSERT_TRUE(delete_backup(repository_, key).is_ok());
   EXPECT_THAT(list_problems(), testing::IsEmpty());
