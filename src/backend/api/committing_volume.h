@@ -32,8 +32,9 @@ struct RootState {
   std::uint32_t key_id = 0;                 // Of new writes.
   bool is_space_exhausted = false;          // See StorePolicy::is_exhausted.
   Status map_status;  // kRefused while the map cannot be loaded. Reads fail, and commits wait.
-  std::uint64_t size_bytes = 0;  // As in proto::Root.
-  bool has_lost_blocks = false;  // See proto::Root.
+  std::uint64_t size_bytes = 0;       // As in proto::Root.
+  bool has_lost_blocks = false;       // See proto::Root.
+  bool has_retained_garbage = false;  // See VolumeUsage.
 };
 
 struct ChangedRoot {
@@ -80,7 +81,7 @@ class CommittingVolume : public BackendVolume {
   virtual Future<Result<RootState>> wait_for_change(RootState known) = 0;
   // States that `version` is stored with the volume's trim point, which allows deletions (B7).
   virtual void record_anchor(RootVersion version) = 0;
-  // Frees the garbage of a volume that will have no holder. The caller keeps recording anchors.
+  // See StripeVolume. The caller keeps recording anchors.
   virtual Future<Status> collect_before_release() = 0;
 };
 

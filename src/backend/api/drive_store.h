@@ -64,6 +64,8 @@ class DriveStore {
   virtual std::uint64_t get_session_id() const = 0;
   // The error that has failed the drive, if any (I4).
   virtual Status get_failure() const = 0;
+  // As in proto::DriveStatus.
+  virtual std::uint64_t get_available_bytes() const = 0;
 
   // Completes when the unit is durable. It replaces a damaged unit and keeps an intact one.
   // With `unit.is_damaged` the pages may be wrong: they replace a unit only if they match its

@@ -37,6 +37,7 @@ class MemoryDrive final : public DriveStore {
 
   DriveId get_drive_id() const override { return id_; }
   std::uint64_t get_session_id() const override { return session_id; }
+  std::uint64_t get_available_bytes() const override { return kGiB; }
   Status get_failure() const override { return {}; }
   Future<Status> write_unit(UnitDescriptor unit, BufferList pages, BlockChecksums checksums,
                             SpaceClass space_class, TimePoint /*deadline*/) override {

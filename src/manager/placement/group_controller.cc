@@ -96,6 +96,7 @@ class ActiveController final : public GroupController {
         });
   }
 
+  bool is_space_scarce() const override { return control_loop_.is_space_scarce(); }
   const GroupTable& get_table() const override { return store_.get_table(); }
 
   Future<Status> read_current_table() override { return store_.read_current_table(); }
@@ -316,6 +317,7 @@ class ActiveController final : public GroupController {
       }
       response.body.mutable_space()->set_host_share_bytes(space->host_share_bytes());
       response.body.mutable_space()->set_garbage_allowance(space->garbage_allowance());
+      response.body.mutable_space()->set_max_garbage_allowance(space->max_garbage_allowance());
       response.body.mutable_space()->set_is_exhausted(space->is_exhausted());
     }
     co_return response;

@@ -94,6 +94,9 @@ class GroupController {
   virtual Future<Status> set_drive_flags(std::string node_name, DriveId drive_id, bool is_draining,
                                          bool is_removed) = 0;
 
+  // See SpaceTracker.
+  virtual bool is_space_scarce() const = 0;
+
   // This manager's copy. References into it are valid until the next suspension.
   virtual const GroupTable& get_table() const = 0;
 };

@@ -81,7 +81,7 @@ class DeviceStore final : public DriveStore {
   const DriveState& get_state() const { return committer_->get_state(); }
   const UnitIndex& get_index() const { return get_state().get_units(); }
   qos::DeviceScheduler& get_scheduler() { return scheduler_; }
-  std::uint64_t get_available_bytes() const;
+  std::uint64_t get_available_bytes() const override;
   // True while a write waits for the full file system of a sparse file.
   bool is_waiting_for_space() const { return waiting_device_.is_waiting(); }
   // Sets the identity, error, space and load.
