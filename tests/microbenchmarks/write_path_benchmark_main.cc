@@ -49,6 +49,7 @@ class ManualLoop final : public EventLoop {
   Future<> sleep_until(TimePoint /*deadline*/) override { return {}; }
   Future<> yield() override { return yielded_.wait(); }
   std::uint64_t generate_random() override { return 1; }
+  ClusterVersion& get_cluster_version() override { return cluster_version_; }
 
   template <typename T>
   T run_until_ready(Future<T> future) {
@@ -60,6 +61,7 @@ class ManualLoop final : public EventLoop {
   }
 
  private:
+  ClusterVersion cluster_version_{kCurrentRelease};
   Condition yielded_;
 };
 

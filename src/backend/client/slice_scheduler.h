@@ -34,8 +34,6 @@ class VolumeLoop final : public EventLoop {
   // The arguments outlive it. `scheduler` may be null.
   VolumeLoop(EventLoop& loop, SliceScheduler* scheduler) : loop_(loop), scheduler_(scheduler) {}
 
-  VolumeLoop(VolumeLoop&& other) noexcept : VolumeLoop(other.loop_, other.scheduler_) {}
-
   void set_paid_iops(std::uint64_t paid_iops) { paid_iops_ = paid_iops; }
 
   Future<> yield_to_requests() override;

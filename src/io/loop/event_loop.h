@@ -45,14 +45,10 @@ class EventLoop {
 
   virtual std::uint64_t generate_random() = 0;
 
-  // Of the process that this loop belongs to. By default the loop is a process of its own, as in a
-  // simulation, and its cluster is finalized. A loop that wraps another one forwards the call.
-  virtual ClusterVersion& get_cluster_version() { return own_cluster_version_; }
+  // Of the process that this loop belongs to.
+  virtual ClusterVersion& get_cluster_version() = 0;
 
   Future<> sleep_for(Duration duration) { return sleep_until(get_time() + duration); }
-
- private:
-  ClusterVersion own_cluster_version_{kCurrentRelease};
 };
 
 // Returns the operation's Status or Result, or cancels it and returns kTimeout.

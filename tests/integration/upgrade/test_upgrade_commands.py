@@ -67,11 +67,13 @@ def test_stop_check_follows_the_other_nodes(unstarted_cluster: LocalCluster) -> 
     cluster.run("node", "check-stop", "storage1", "etcd1", "--wait")
 
 
-def test_added_drive_gets_the_cluster_version(cluster: LocalCluster) -> None:
+def test_added_drive_gets_the_cluster_version(unstarted_cluster: LocalCluster) -> None:
+    cluster = unstarted_cluster
+    cluster.start("--storage-drives", 2)
     node = cluster.get_nodes()["storage0"]
     path = Path(node["data_directory"], "added.device")
     with open(node["config_file"], "a") as config:
         config.write(f'\n[[drives]]\npath = "{path}"\nsize = "64MiB"\n')
     cluster.signal_nodes(["storage0"], signal.SIGHUP)
-    wait_until(lambda: len(cluster.run_json("drive", "list", "storage0")) == 2, "it is listed")
+    wait_until(lambda: len(cluster.run_json("drive", "list", "storage0")) == 3, "it is listed")
     assert read_label_version(path) == 3

@@ -182,6 +182,8 @@ class SimulatedEventLoop final : public EventLoop {
   // Takes 1 microsecond of virtual time.
   Future<> yield() override;
   std::uint64_t generate_random() override { return random_.generate(); }
+  // It starts finalized.
+  ClusterVersion& get_cluster_version() override { return cluster_version_; }
 
   // Holds all timers and completions of this process, as SIGSTOP does. Its clock keeps running.
   void pause();
@@ -197,6 +199,7 @@ class SimulatedEventLoop final : public EventLoop {
   Simulator& simulator_;
   SimulatedProcess& process_;
   SimulatedClockOptions clock_;
+  ClusterVersion cluster_version_{kCurrentRelease};
   RandomStream random_ = simulator_.create_random_stream({"process", process_.get_name()});
 };
 

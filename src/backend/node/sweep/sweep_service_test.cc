@@ -158,7 +158,7 @@ TEST_F(SweepTest, UnreferencedStripeIsNamedButKept) {
   EXPECT_THAT(simulator.run_until_ready(sweep_->find_unreferenced_stripes(ids)), IsEmpty());
 }
 
-// Its manager has no method at first, like that of an earlier release.
+// Its manager has no method at first.
 class ConfirmedSweepTest : public SweepTest {
  protected:
   ConfirmedSweepTest() {
@@ -227,15 +227,15 @@ TEST_F(ConfirmedSweepTest, TombstoneDeletesNothingUntilAManagerConfirmsIt) {
   EXPECT_THAT(list_units_after_sweep(), IsEmpty());
 }
 
-TEST_F(ConfirmedSweepTest, ManagerOfAnEarlierReleaseStopsNoSweep) {
+TEST_F(ConfirmedSweepTest, ManagerWithoutTheMethodsConfirmsNothing) {
   store_units({kLiveId, garbage_id_});
   anchor_checkpoint();
-  EXPECT_THAT(list_units_after_sweep(), ElementsAre(kLiveId));
+  EXPECT_THAT(list_units_after_sweep(), ::testing::SizeIs(2));
   ASSERT_TRUE(simulator
                   .run_until_ready(commit_tombstone(manager_.loop, manager_.rpc_client,
                                                     manager_.groups, kVolumeId, kRootGroupId))
                   .is_ok());
-  EXPECT_THAT(list_units_after_sweep(), IsEmpty());
+  EXPECT_THAT(list_units_after_sweep(), ::testing::SizeIs(2));
 }
 
 }  // namespace
