@@ -24,6 +24,7 @@ PREVIOUS_VERSION = "0.1.0"
 CURRENT_VERSION = "0.2.0"
 BINARIES = {PREVIOUS_VERSION: REPOSITORY / "build/previous-release/twinblk",
             CURRENT_VERSION: BINARY}
+STALLS_PATH = REPOSITORY / "build/previous-release/stalls.txt"
 UPGRADE_ORDER = ["etcd", "manager", "storage", "host"]
 LABEL_REFUSAL = "device label: format_version=3 is not supported"
 PEER_REFUSAL = f"runs twinblk {PREVIOUS_VERSION}, but the upgrade of the cluster to"
@@ -188,13 +189,10 @@ def verify_refusals(upgrade: RollingUpgrade) -> None:
 @pytest.mark.skipif(
     not BINARIES[PREVIOUS_VERSION].exists(),
     reason="run scripts/build-previous-release in a checkout that has the project's history")
-def test_upgrade_rollback_and_finalization_lose_nothing(
-    scenario: FaultScenario, record_property: Callable[[str, object], None]
-) -> None:
+def test_upgrade_rollback_and_finalization_lose_nothing(scenario: FaultScenario) -> None:
     upgrade = RollingUpgrade(scenario)
     upgrade_and_roll_back(upgrade)
     upgrade_and_finalize(upgrade)
     verify_refusals(upgrade)
     scenario.verify_recovery()
-    record_property("longest_stalls_ms", json.dumps(upgrade.stalls_ms))
-    print(f"longest_stalls_ms={json.dumps(upgrade.stalls_ms)} target_ms=500")
+    STALLS_PATH.write_text(f"longest_stalls_ms={json.dumps(upgrade.stalls_ms)} target_ms=500\n")
