@@ -10,7 +10,6 @@ from __future__ import annotations
 import argparse
 import contextlib
 import json
-import re
 import sys
 import tempfile
 import time
@@ -19,18 +18,11 @@ from collections.abc import Callable
 from pathlib import Path
 
 from cache_devices import attach_loop_device, find_device_counters, read_device_counters
+from host_counters import BLOCK_BYTES, sum_socket_bytes
 from measurement import Figures, read_cpu_seconds, run_fio_job
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests/integration"))
-from local_cluster import MIB, LocalCluster, Volume, run_program, wait_until  # noqa: E402
-
-BLOCK_BYTES = 4096
-
-
-def count_received_bytes(pids: list[int]) -> int:
-    rows = run_program("ss", "-HOtinp").stdout.splitlines()
-    return sum(int(count) for row in rows if any(f"pid={pid}," in row for pid in pids)
-               for count in re.findall(r"bytes_received:(\d+)", row))
+from local_cluster import MIB, LocalCluster, Volume, wait_until  # noqa: E402
 
 
 class CostMeter:
@@ -51,7 +43,7 @@ class CostMeter:
             pids = [node["pid"] for node in self.cluster.get_nodes(role).values()]
             totals[f"{role}_cpu_us"] = sum(map(read_cpu_seconds, pids)) * 1e6
             if role == "storage":
-                totals["storage_received_bytes"] = count_received_bytes(pids)
+                totals["storage_received_bytes"] = sum_socket_bytes(pids, "bytes_received")
         return totals
 
     def run_fio(self, *options: str) -> Figures:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import re
+import subprocess
 import urllib.request
 
 Counters = dict[str, float]
@@ -24,6 +25,14 @@ def read_metrics(metrics_url: str, prefix: str) -> Counters:
     with urllib.request.urlopen(metrics_url, timeout=5) as response:
         series = re.findall(rf"(?m)^twinblk_{prefix}(\S+) (\S+)$", response.read().decode())
     return {name: float(value) for name, value in series}
+
+
+def sum_socket_bytes(pids: list[int], field: str, socket_filter: str = "") -> int:
+    """Sums a field of `ss --info` over the TCP connections that the processes have open."""
+    output = subprocess.check_output(["ss", "-HOtinp", *socket_filter.split()], text=True)
+    return sum(int(count) for row in output.splitlines()
+               if any(f"pid={pid}," in row for pid in pids)
+               for count in re.findall(rf"{field}:(\d+)", row))
 
 
 def summarize_host_rates(rates: Counters) -> dict[str, object]:

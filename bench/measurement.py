@@ -111,7 +111,7 @@ def pin_nodes(cluster: LocalCluster, role: str, cpus: list[int]) -> None:
 @contextlib.contextmanager
 def start_cluster(
     settings: Settings, *options: object, configure: Callable[[LocalCluster], None] | None = None,
-    emulated_drive_count: int | None = None,
+    emulated_drive_count: int | None = None, lifetime_seconds: int = CLUSTER_LIFETIME_SECONDS,
 ) -> Iterator[LocalCluster]:
     """`configure` may restart the nodes. Hosts beyond `emulated_drive_count` use tmpfs."""
     storage_parent = (
@@ -124,7 +124,7 @@ def start_cluster(
         contextlib.redirect_stdout(log),
         contextlib.ExitStack() as loop_devices,
         LocalCluster(Path(directory) / "cluster",
-                     CLUSTER_LIFETIME_SECONDS + settings.duration_seconds) as cluster,
+                     lifetime_seconds + settings.duration_seconds) as cluster,
     ):
         # The shards of one storage node would share the inode lock of its file.
         if "--storage-nodes" not in options:
@@ -335,6 +335,15 @@ class BenchRun:
             "storage_cores": sum_cores(cores, "storage"),
             "device_per_second": self.device_rates,
         } | summarize_host_rates(self.host_rates)
+
+
+@contextlib.contextmanager
+def write_workloads(workloads: list[Figures]) -> Iterator[str]:
+    """Yields the path of a file for `twinblk bench --workloads`."""
+    with tempfile.NamedTemporaryFile("w") as file:
+        json.dump(workloads, file)
+        file.flush()
+        yield file.name
 
 
 def measure_bench(cluster: LocalCluster, settings: Settings, *options: object,

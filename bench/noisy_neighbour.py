@@ -10,10 +10,10 @@ from __future__ import annotations
 import argparse
 import json
 import shlex
-import tempfile
 from pathlib import Path
 
-from measurement import CLIENT_CPUS, Figures, Settings, add_pin_option, start_cluster
+from measurement import (CLIENT_CPUS, Figures, Settings, add_pin_option, start_cluster,
+                         write_workloads)
 
 from local_cluster import KIB, MIB, LocalCluster
 
@@ -40,11 +40,9 @@ def run_workloads(
     cluster: LocalCluster, workloads: list[Figures], *options: object
 ) -> dict[str, Figures]:
     """Fails on an error or a wrong read."""
-    with tempfile.NamedTemporaryFile("w") as file:
-        json.dump(workloads, file)
-        file.flush()
+    with write_workloads(workloads) as path:
         report = cluster.run_json(
-            "bench", "--workloads", file.name, "--threads", len(workloads), *options)
+            "bench", "--workloads", path, "--threads", len(workloads), *options)
     return {volume["name"]: volume for volume in report["groups"][0]["volumes"]}
 
 

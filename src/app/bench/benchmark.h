@@ -37,7 +37,8 @@ struct SimpleWorkload {
   // The open-loop rate of each volume. Zero selects a closed loop with `queue_depth` per volume.
   double requests_per_second = 0;
   std::uint64_t queue_depth = 1;
-  double zipf_exponent = 0;  // Zero is uniform.
+  double zipf_exponent = 0;    // Zero is uniform.
+  bool is_sequential = false;  // The offsets ascend and wrap around, whatever the exponent.
 };
 
 struct BenchmarkVolume {

@@ -155,6 +155,8 @@ double ZipfDistribution::invert_integral(double area) const {
 RequestGenerator::RequestGenerator(const BenchmarkOptions& options, std::size_t volume_index,
                                    std::uint64_t block_count)
     : is_full_host_(options.profile == BenchmarkProfile::kFullHost),
+      is_sequential_(!is_full_host_ &&
+                     options.get_workload(options.volumes[volume_index]).is_sequential),
       write_fraction_(is_full_host_
                           ? kFullHostWriteFraction
                           : options.get_workload(options.volumes[volume_index]).write_fraction),
@@ -176,7 +178,9 @@ WorkloadRequest RequestGenerator::generate_request() {
   const std::uint64_t count =
       is_full_host_ ? generate_block_count(random_) : alignment_block_count_;
   const std::uint64_t position =
-      (ranks_.generate_rank(random_) + 1) * position_stride_ % position_count_;
+      (is_sequential_ ? sequential_request_count_++
+                      : (ranks_.generate_rank(random_) + 1) * position_stride_) %
+      position_count_;
   return {.range = {std::min(position * alignment_block_count_, block_count_ - count), count},
           .is_write = random_.generate_fraction() < write_fraction_,
           .arrival_time = std::chrono::duration_cast<Duration>(

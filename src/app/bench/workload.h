@@ -50,6 +50,7 @@ class RequestGenerator {
 
  private:
   bool is_full_host_;
+  bool is_sequential_;
   double write_fraction_;
   double requests_per_second_;
   std::uint64_t block_count_;
@@ -59,6 +60,7 @@ class RequestGenerator {
   ZipfDistribution ranks_;
   RandomGenerator random_;
   double arrival_seconds_ = 0;
+  std::uint64_t sequential_request_count_ = 0;
 };
 
 }  // namespace twinblk

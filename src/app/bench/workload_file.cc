@@ -26,6 +26,7 @@ Result<BenchmarkVolume> parse_volume(Json object, std::size_t index) {
   take_field(object, "requests_per_second", workload.requests_per_second);
   take_field(object, "queue_depth", workload.queue_depth);
   take_field(object, "zipf_exponent", workload.zipf_exponent);
+  take_field(object, "is_sequential", workload.is_sequential);
   if (!object.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "workload index={} has the unknown field {}",
                       index, object.begin().key());

@@ -47,6 +47,17 @@ TEST(WorkloadTest, FullHostRequestsHaveSpecifiedMixAndPaidRate) {
               200);
 }
 
+TEST(WorkloadTest, SequentialOffsetsAscendAndWrapAround) {
+  const BenchmarkOptions options{
+      .profile = BenchmarkProfile::kSimple,
+      .simple = {.request_size_bytes = 4 * kBlockSize, .is_sequential = true},
+      .volumes = {{}}};
+  RequestGenerator generator(options, 0, 13);
+  for (const std::uint64_t expected_block : {0U, 4U, 8U, 0U, 4U}) {
+    EXPECT_EQ(generator.generate_request().range, (BlockRange{expected_block, 4}));
+  }
+}
+
 TEST(WorkloadTest, ZipfFrequenciesMatchDefinition) {
   constexpr int kSampleCount = 300'000;
   for (const double exponent : {0.0, 0.99, 1.0, 2.0}) {
