@@ -44,6 +44,14 @@ struct Transaction {
   std::vector<Mutation> mutations;      // At most 100.
 };
 
+struct MemberCertificate {
+  std::string serial_number;
+  std::chrono::seconds lifetime;  // Until it expires.
+};
+
+// What each configured member presents to a new connection, by name. Empty if it is unreachable.
+using MemberCertificates = std::map<std::string, std::optional<MemberCertificate>>;
+
 // The cluster's key-value store (etcd), used by one thread. Every call completes in bounded time.
 // After kUnavailable or kTimeout a transaction may still commit. Commits are linearizable. A read
 // can be stale and a watch can drop a revision, except through a VerifiedStore.
@@ -66,10 +74,7 @@ class MetadataStore {
   // Describes each member that is unreachable, does not vote or is not configured, and each alarm.
   virtual Future<std::vector<Status>> list_member_errors() { co_return std::vector<Status>(); }
   virtual bool has_member(std::string_view /*name*/) const { return false; }
-  // Returns the time until the certificate of each reachable member expires.
-  virtual Future<std::map<std::string, std::chrono::seconds>> list_certificate_lifetimes() {
-    co_return std::map<std::string, std::chrono::seconds>();
-  }
+  virtual Future<MemberCertificates> list_member_certificates() { co_return MemberCertificates(); }
 };
 
 }  // namespace twinblk

@@ -1,6 +1,6 @@
 #pragma once
 
-// The etcd keys that hosts and storage nodes know too; see docs/reference/formats/metadata.md.
+// The etcd keys that several components know; see docs/reference/formats/metadata.md.
 
 #include <fmt/format.h>
 
@@ -12,6 +12,10 @@ namespace twinblk {
 
 inline constexpr std::string_view kVolumeKeyPrefix = "volumes/";
 inline constexpr std::string_view kNodeKeyPrefix = "nodes/";
+inline constexpr std::string_view kNameKeyPrefix = "names/";
+inline constexpr std::string_view kSnapshotKeyPrefix = "snapshots/";
+// Precedes each key of a restore's plan that is stored before it is applied.
+inline constexpr std::string_view kStagedKeyPrefix = "refusal/staged/";
 
 inline std::string make_volume_key(std::uint64_t volume_id) {
   return fmt::format("{}{:016x}", kVolumeKeyPrefix, volume_id);

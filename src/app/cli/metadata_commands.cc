@@ -5,7 +5,7 @@
 #include "app/cli/admin_session.h"
 #include "app/cli/commands.h"
 #include "io/whole_file.h"
-#include "metadata/replica/metadata_replica.h"
+#include "metadata/replica/backup_file.h"
 #include "proto/admin_backup.pb.h"
 
 namespace twinblk {
@@ -14,7 +14,6 @@ namespace {
 using namespace admin::v1;
 
 constexpr Duration kRestoreTimeout = std::chrono::minutes(5);
-constexpr std::uint64_t kMaxBackupBytes = kGiB;
 
 struct MetadataArguments {
   std::string path;
@@ -33,10 +32,7 @@ Status check_backup_path(const std::string& path) {
       std::filesystem::file_size(path) <= kMaxBackupBytes) {
     const Result<std::string> contents = read_whole_file(path);
     RETURN_IF_ERROR(contents);
-    std::string_view remainder = *contents;
-    proto::MetadataSnapshot snapshot;
-    if (remainder.empty() ||
-        (take_file_frame(remainder, snapshot).is_ok() && snapshot.is_complete())) {
+    if (contents->empty() || decode_backup(*contents).is_ok()) {
       return {};
     }
   }

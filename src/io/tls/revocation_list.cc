@@ -43,6 +43,11 @@ Result<CertificateDescription> read_certificate_description(const std::filesyste
                                 format_serial_number(X509_get0_serialNumber(certificate->get()))};
 }
 
+std::string parse_serial_number(std::string_view pem) {
+  const CertificatePointer certificate = pem.empty() ? nullptr : parse_certificate(pem);
+  return certificate ? format_serial_number(X509_get0_serialNumber(certificate.get())) : "";
+}
+
 Result<std::set<std::string>> read_revocation_list(const std::filesystem::path& path) {
   const BioPointer file(BIO_new_file(path.c_str(), "r"));
   const ListPointer list(file ? PEM_read_bio_X509_CRL(file.get(), nullptr, nullptr, nullptr)

@@ -25,6 +25,8 @@ Result<std::set<std::string>> read_revocation_list(const std::filesystem::path& 
 Status write_revocation_list(const std::filesystem::path& path,
                              const std::set<std::string>& serial_numbers);
 
+// Empty if `pem` does not begin with a certificate.
+std::string parse_serial_number(std::string_view pem);
 bool is_valid_serial_number(std::string_view text);
 
 }  // namespace twinblk

@@ -8,6 +8,7 @@
 #include <optional>
 #include <thread>
 
+#include "manager/api/backup_streams.h"
 #include "manager/api/error_codes.h"
 #include "rpc/grpc/grpc_support.h"
 
@@ -69,39 +70,137 @@ bool wait_until_connected(grpc::Channel& channel, Duration timeout) {
   return state == GRPC_CHANNEL_READY;
 }
 
-// Gives UNAVAILABLE if the manager does not answer a GetLiveness call within `probe_timeout`.
+using Stub = grpc::TemplatedGenericStub<Message, Message>;
+
+grpc::Status call_channel(const std::shared_ptr<grpc::Channel>& channel, const Message& request,
+                          Message& response, Duration timeout,
+                          std::optional<Duration> probe_timeout);
+
+// One call, which gives UNAVAILABLE if the manager does not answer a GetLiveness call within
+// `probe_timeout`.
+class ProbedCall {
+ public:
+  ProbedCall(std::shared_ptr<grpc::Channel> channel, Clock::time_point deadline,
+             std::optional<Duration> probe_timeout)
+      : channel_(std::move(channel)), deadline_(deadline), probe_timeout_(probe_timeout) {
+    set_grpc_timeout(context_, deadline - Clock::now());
+  }
+
+  grpc::Status call_unary_method(const Message& request, Message& response) {
+    const auto call = Stub(channel_).PrepareUnaryCall(&context_, get_method_path(request, response),
+                                                      request, &queue_);
+    call->StartCall();
+    call->Finish(&response, &status_, this);
+    return wait_for_status();
+  }
+
+  grpc::Status receive_backup(const Message& request, admin::v1::BackupMetadataResponse& response) {
+    std::string contents;
+    bool is_open = open_stream(request, response) && write_message(request) && end_writes();
+    for (admin::v1::BackupMetadataResponse part; is_open && (is_open = read_message(part));) {
+      contents += part.contents();
+      response.Swap(&part);
+    }
+    response.set_contents(std::move(contents));
+    return finish_stream();
+  }
+
+  grpc::Status send_backup(const admin::v1::RestoreMetadataRequest& request, Message& response) {
+    bool is_open = open_stream(request, response);
+    admin::v1::RestoreMetadataRequest part;
+    for (std::size_t offset = 0; is_open && offset < request.contents().size();
+         offset += kBackupPartBytes) {
+      part.set_contents(request.contents().substr(offset, kBackupPartBytes));
+      is_open = write_message(part);
+    }
+    part = request;
+    part.clear_contents();
+    if (is_open && write_message(part) && end_writes()) {
+      read_message(response);
+    }
+    return finish_stream();
+  }
+
+ private:
+  // These four return false once the call has ended.
+  bool open_stream(const Message& request, const Message& response) {
+    stream_ = Stub(channel_).PrepareCall(&context_, get_method_path(request, response) + "Stream",
+                                         &queue_);
+    stream_->StartCall(this);
+    return wait_for_completion();
+  }
+  bool write_message(const Message& message) {
+    stream_->Write(message, this);
+    return wait_for_completion();
+  }
+  bool end_writes() {
+    stream_->WritesDone(this);
+    return wait_for_completion();
+  }
+  bool read_message(Message& message) {
+    stream_->Read(&message, this);
+    return wait_for_completion();
+  }
+
+  grpc::Status finish_stream() {
+    stream_->Finish(&status_, this);
+    return wait_for_status();
+  }
+
+  bool wait_for_completion() {
+    void* tag = nullptr;
+    bool is_successful = false;
+    while (
+        queue_.AsyncNext(&tag, &is_successful, std::chrono::system_clock::now() + kProbeInterval) ==
+        grpc::CompletionQueue::TIMEOUT) {
+      if (!is_blocked_ && probe_timeout_ && Clock::now() + *probe_timeout_ < deadline_) {
+        admin::v1::GetLivenessResponse liveness;
+        is_blocked_ = call_channel(channel_, admin::v1::GetLivenessRequest(), liveness,
+                                   *probe_timeout_, std::nullopt)
+                          .error_code() == grpc::StatusCode::DEADLINE_EXCEEDED;
+      }
+      if (is_blocked_) {
+        context_.TryCancel();
+      }
+    }
+    return is_successful;
+  }
+
+  grpc::Status wait_for_status() {
+    wait_for_completion();
+    if (is_blocked_ && status_.error_code() == grpc::StatusCode::CANCELLED) {
+      return {grpc::StatusCode::UNAVAILABLE, "the manager's thread makes no progress"};
+    }
+    return status_;
+  }
+
+  std::shared_ptr<grpc::Channel> channel_;
+  Clock::time_point deadline_;
+  std::optional<Duration> probe_timeout_;
+  grpc::CompletionQueue queue_;
+  grpc::ClientContext context_;
+  std::unique_ptr<grpc::ClientAsyncReaderWriter<Message, Message>> stream_;
+  grpc::Status status_;
+  bool is_blocked_ = false;
+};
+
 grpc::Status call_channel(const std::shared_ptr<grpc::Channel>& channel, const Message& request,
                           Message& response, Duration timeout,
                           std::optional<Duration> probe_timeout) {
-  grpc::CompletionQueue queue;
-  grpc::ClientContext context;
-  set_grpc_timeout(context, timeout);
   const Clock::time_point deadline = Clock::now() + timeout;
-  grpc::TemplatedGenericStub<Message, Message> stub(channel);
-  const auto call =
-      stub.PrepareUnaryCall(&context, get_method_path(request, response), request, &queue);
-  grpc::Status status;
-  call->StartCall();
-  call->Finish(&response, &status, &status);
-  void* tag = nullptr;
-  bool is_successful = false;
-  bool is_blocked = false;
-  while (queue.AsyncNext(&tag, &is_successful, std::chrono::system_clock::now() + kProbeInterval) ==
-         grpc::CompletionQueue::TIMEOUT) {
-    if (!is_blocked && probe_timeout && Clock::now() + *probe_timeout < deadline) {
-      admin::v1::GetLivenessResponse liveness;
-      is_blocked = call_channel(channel, admin::v1::GetLivenessRequest(), liveness, *probe_timeout,
-                                std::nullopt)
-                       .error_code() == grpc::StatusCode::DEADLINE_EXCEEDED;
-    }
-    if (is_blocked) {
-      context.TryCancel();
-    }
+  std::optional<grpc::Status> status;
+  if (auto* backup = dynamic_cast<admin::v1::BackupMetadataResponse*>(&response)) {
+    status = ProbedCall(channel, deadline, probe_timeout).receive_backup(request, *backup);
+  } else if (const auto* restore =
+                 dynamic_cast<const admin::v1::RestoreMetadataRequest*>(&request)) {
+    status = ProbedCall(channel, deadline, probe_timeout).send_backup(*restore, response);
   }
-  if (is_blocked && status.error_code() == grpc::StatusCode::CANCELLED) {
-    return {grpc::StatusCode::UNAVAILABLE, "the manager's thread makes no progress"};
+  // A manager of an earlier release has only the unary methods.
+  if (status &&
+      (status->error_code() != grpc::StatusCode::UNIMPLEMENTED || decode_admin_status(*status))) {
+    return *status;
   }
-  return status;
+  return ProbedCall(channel, deadline, probe_timeout).call_unary_method(request, response);
 }
 
 grpc::Status get_connection_error(const std::shared_ptr<grpc::Channel>& channel) {

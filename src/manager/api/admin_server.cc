@@ -5,13 +5,13 @@
 #include <algorithm>
 #include <chrono>
 #include <functional>
-#include <map>
-#include <mutex>
 
 #include "base/synchronization.h"
 #include "io/tls/peer_revocations.h"
 #include "io/tls/revocation_list.h"
 #include "manager/api/audit_log.h"
+#include "manager/api/backup_streams.h"
+#include "manager/api/call_table.h"
 #include "manager/api/error_codes.h"
 #include "manager/api/operator_roles.h"
 #include "proto/admin.grpc.pb.h"
@@ -29,9 +29,7 @@ namespace api = admin::v1;
 using Context = grpc::CallbackServerContext;
 using UnaryReactor = grpc::ServerUnaryReactor;
 
-// Above the 3,000 attachments of a mass boot.
-constexpr std::size_t kMaxCallCount = 10'000;
-// A backup of the metadata.
+// A backup of the metadata, in the unary RestoreMetadata.
 constexpr int kMaxRequestBytes = kGiB;
 constexpr int kMinClientPingIntervalMs = 200;
 // Pings end the calls of a client that was cut off.
@@ -47,106 +45,21 @@ Duration get_operation_timeout(const Context& context) {
   return remaining - std::min(remaining / 10, kMaxResponseMargin);
 }
 
-// The calls that gRPC's threads have handed to the manager's loop. Functions that are posted to the
-// loop share ownership, because they can outlive the server.
-class CallTable : public std::enable_shared_from_this<CallTable> {
- public:
-  using CallId = std::uint64_t;
-
-  explicit CallTable(UringEventLoop& loop) : loop_(loop) {}
-
-  // Runs `operation` on the loop and finishes the call with its status. Called from gRPC's threads.
-  UnaryReactor* start_call(std::function<Future<Status>()> operation) {
-    const std::lock_guard lock(mutex_);
-    const CallId id = ++last_call_id_;
-    auto* reactor = new CallReactor(*this, id);
-    if (is_closed_ || reactors_.size() >= kMaxCallCount) {
-      reactor->Finish(encode_admin_status(make_error(
-          ErrorCode::kUnavailable, "the manager is stopping or has {} calls", kMaxCallCount)));
-      return reactor;
-    }
-    reactors_[id] = reactor;
-    loop_.post([table = shared_from_this(), id, operation = std::move(operation)] {
-      if (table->is_open(id)) {
-        table->tasks_[id] = table->run_call(id, operation());
-      }
-    });
-    return reactor;
-  }
-
-  // Called from the loop's thread.
-  void close() {
-    std::vector<CallId> ids;
-    {
-      const std::lock_guard lock(mutex_);
-      is_closed_ = true;
-      for (const auto& entry : reactors_) {
-        ids.push_back(entry.first);
-      }
-    }
-    for (const CallId id : ids) {
-      finish_call(id, make_error(ErrorCode::kUnavailable, "the manager is stopping"));
-    }
-    tasks_.clear();
-  }
-
- private:
-  class CallReactor final : public UnaryReactor {
-   public:
-    CallReactor(CallTable& table, CallId id) : table_(table), id_(id) {}
-
-    // The client may already repeat the call on another manager, so this one must not continue.
-    void OnCancel() override {
-      table_.post_finish(id_, Status(ErrorCode::kUnavailable, "cancelled"));
-    }
-    void OnDone() override { delete this; }
-
-   private:
-    CallTable& table_;
-    CallId id_;
-  };
-
-  bool is_open(CallId id) {
-    const std::lock_guard lock(mutex_);
-    return reactors_.contains(id);
-  }
-
-  Future<> run_call(CallId id, Future<Status> operation) {
-    const Status status = co_await operation;
-    post_finish(id, status);
-  }
-
-  void post_finish(CallId id, Status status) {
-    loop_.post([table = shared_from_this(), id, status = std::move(status)] {
-      table->finish_call(id, status);
-    });
-  }
-
-  void finish_call(CallId id, const Status& status) {
-    // Finish() releases the request and the response, so the task ends first.
-    tasks_.erase(id);
-    std::unique_lock lock(mutex_);
-    const auto entry = reactors_.extract(id);
-    lock.unlock();
-    if (entry) {
-      entry.mapped()->Finish(encode_admin_status(status));
-    }
-  }
-
-  UringEventLoop& loop_;
-  std::mutex mutex_;  // Guards the next three.
-  bool is_closed_ = false;
-  CallId last_call_id_ = 0;
-  std::map<CallId, UnaryReactor*> reactors_;
-  std::map<CallId, Future<>> tasks_;  // Used only on the loop's thread.
-};
-
 // A call's client. Its access can end while its connection is open.
 struct Caller {
   PeerIdentity identity;
   std::string chain_pem;
   std::string address;
 };
+
+Caller get_caller(const Context& context) {
+  return {get_grpc_peer(context), get_grpc_peer_chain(context), context.peer()};
+}
+
+template <typename Reactor>
+CallTable::Completion make_completion(Reactor* reactor) {
+  return [reactor](const Status& status) { reactor->Finish(encode_admin_status(status)); };
+}
 
 template <typename Request>
 constexpr bool kIsLivenessProbe = std::is_same_v<Request, api::GetLivenessRequest>;
@@ -246,29 +159,49 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
     co_return Status(status);  // A move would precede log_result.
   }
 
-  template <typename Method, typename Request, typename Response>
-  UnaryReactor* dispatch_call(Method method, Context* context, const Request* request,
-                              Response* response) {
-    const Caller caller{get_grpc_peer(*context), get_grpc_peer_chain(*context), context->peer()};
-    AuditRecord audit(caller.identity, caller.address, *request);
-    if (const Status permission = authorize_call(caller.identity, *request); !permission.is_ok()) {
-      Status denial = check_log();
-      if (denial.is_ok()) {
-        denial = permission;
-        audit.log_result(denial);
-      }
-      UnaryReactor* reactor = context->DefaultReactor();
-      reactor->Finish(encode_admin_status(denial));
-      return reactor;
+  // It audits a denial.
+  Status check_permission(const Caller& caller, const google::protobuf::Message& request) const {
+    Status permission = authorize_call(caller.identity, request);
+    if (!permission.is_ok()) {
+      RETURN_IF_ERROR(check_log());
+      AuditRecord(caller.identity, caller.address, request).log_result(permission);
     }
-    return calls_->start_call(
+    return permission;
+  }
+
+  template <typename Reactor, typename Method, typename Request, typename Response>
+  void start_call(Reactor& reactor, CallTable::Completion complete, Method method,
+                  const Context* context, const Request* request, Response* response) {
+    const Caller caller = get_caller(*context);
+    if (const Status permission = check_permission(caller, *request); !permission.is_ok()) {
+      complete(permission);
+      return;
+    }
+    AuditRecord audit(caller.identity, caller.address, *request);
+    reactor.start_operation(
         [this, method, context, request, response, caller, audit = std::move(audit)] {
           if (Status status = write_start_line(audit); !status.is_ok()) {
             return Future<Status>::make_ready(std::move(status));
           }
           return audit_result(
               run_method(method, context, request, response, caller, audit.is_query()), audit);
-        });
+        },
+        std::move(complete));
+  }
+
+  template <typename Method, typename Request, typename Response>
+  UnaryReactor* dispatch_call(Method method, Context* context, const Request* request,
+                              Response* response) {
+    auto* reactor = new CallReactor<UnaryReactor>(*calls_);
+    start_call(*reactor, make_completion(reactor), method, context, request, response);
+    return reactor;
+  }
+
+  static auto make_restore_method(const Context& context) {
+    return [caller = get_grpc_peer(context)](
+               Manager& manager, const api::RestoreMetadataRequest& restore, Duration timeout) {
+      return manager.restore_metadata_for_caller(caller, restore, timeout);
+    };
   }
 
 #define TWINBLK_ADMIN_METHOD(Name, Response, method)                                               \
@@ -337,12 +270,31 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
 
   UnaryReactor* RestoreMetadata(Context* context, const api::RestoreMetadataRequest* request,
                                 api::RestoreMetadataResponse* response) override {
-    const auto method = [caller = get_grpc_peer(*context)](
-                            Manager& manager, const api::RestoreMetadataRequest& restore,
-                            Duration timeout) {
-      return manager.restore_metadata_for_caller(caller, restore, timeout);
-    };
-    return dispatch_call(method, context, request, response);
+    return dispatch_call(make_restore_method(*context), context, request, response);
+  }
+
+  grpc::ServerWriteReactor<api::BackupMetadataResponse>* BackupMetadataStream(
+      Context* context, const api::BackupMetadataRequest* request) override {
+    auto* reactor = new BackupWriteReactor(*calls_);
+    start_call(*reactor, std::bind_front(&BackupWriteReactor::send_response, reactor),
+               &Manager::back_up_metadata, context, request, &reactor->get_response());
+    return reactor;
+  }
+
+  grpc::ServerReadReactor<api::RestoreMetadataRequest>* RestoreMetadataStream(
+      Context* context, api::RestoreMetadataResponse* response) override {
+    auto* reactor = new RestoreReadReactor(*calls_);
+    // A caller who may not restore must not fill the manager's memory.
+    const Status permission = check_permission(get_caller(*context), api::RestoreMetadataRequest());
+    if (!permission.is_ok()) {
+      reactor->Finish(encode_admin_status(permission));
+      return reactor;
+    }
+    reactor->receive_request([=, this](const api::RestoreMetadataRequest& request) {
+      start_call(*reactor, make_completion(reactor), make_restore_method(*context), context,
+                 &request, response);
+    });
+    return reactor;
   }
 
   UnaryReactor* GetLiveness(Context* context, const api::GetLivenessRequest* request,

@@ -5,7 +5,10 @@
 #include "io/tls/tls_test_fixture.h"
 #include "manager/api/admin_client.h"
 #include "manager/api/admin_server.h"
+#include "manager/api/backup_streams.h"
 #include "manager/api/operator_roles.h"
+#include "proto/admin.grpc.pb.h"
+#include "rpc/grpc/grpc_support.h"
 
 namespace twinblk {
 namespace {
@@ -126,19 +129,34 @@ class AdminTest : public LoopTest {
     return call_managers<api::ShowVolumeRequest>(managers, tls, timeout);
   }
 
-  // The client blocks, so it runs on another thread while this one runs the loop.
   template <typename Request>
   VolumeResult call_managers(const std::vector<Endpoint>& managers, const TlsOptions& tls,
                              Duration timeout = kTimeout) {
-    std::future<VolumeResult> result = std::async(std::launch::async, [&] {
-      Request request;
-      request.set_name("volume0");
-      return AdminClient::create(managers, tls)->call<api::Volume>(request, timeout);
-    });
+    Request request;
+    request.set_name("volume0");
+    return run_client(
+        [&] { return AdminClient::create(managers, tls)->call<api::Volume>(request, timeout); });
+  }
+
+  template <typename Response, typename Request>
+  Result<Response> call_manager(const Endpoint& endpoint, const TlsOptions& tls,
+                                const Request& request) {
+    return run_client(
+        [&] { return AdminClient::create({endpoint}, tls)->call<Response>(request, kTimeout); });
+  }
+
+  // A client blocks, so it runs on another thread while this one runs the loop.
+  template <typename Client>
+  std::invoke_result_t<Client> run_client(Client client) {
+    auto result = std::async(std::launch::async, client);
     while (result.wait_for(Duration::zero()) != std::future_status::ready) {
       wait_for(loop->sleep_for(std::chrono::milliseconds(1)));
     }
     return result.get();
+  }
+
+  api::Admin::Stub create_stub(const TlsOptions& tls) const {
+    return {create_grpc_channel(*load_grpc_credentials(tls), first)};
   }
 
   ::testing::StrictMock<MockManager> manager;
@@ -269,6 +287,144 @@ TEST_F(AdminTest, DeadlineCancelsTheOperation) {
     wait_for(loop->sleep_for(std::chrono::milliseconds(1)));
   }
   EXPECT_FALSE(promise.has_future());
+}
+
+class BackupStreamTest : public AdminTest {
+ protected:
+  BackupStreamTest() {
+    for (int index = 0; backup.contents().size() < 5 * kBackupPartBytes; ++index) {
+      *backup.mutable_contents() += std::to_string(index);
+    }
+    backup.set_key_count(7);
+    restore.set_contents(backup.contents());
+    restore.add_lost_nodes("host0");
+  }
+
+  void expect_backup() {
+    EXPECT_CALL(manager, back_up_metadata).WillOnce([this](const auto&, Duration) {
+      return Future<Result<api::BackupMetadataResponse>>::make_ready(backup);
+    });
+  }
+
+  void expect_restore() {
+    EXPECT_CALL(manager, restore_metadata_for_caller)
+        .WillOnce([this](const auto&, const api::RestoreMetadataRequest& request, Duration) {
+          EXPECT_TRUE(request.SerializeAsString() == restore.SerializeAsString());
+          api::RestoreMetadataResponse response;
+          response.set_generation(3);
+          return Future<Result<api::RestoreMetadataResponse>>::make_ready(response);
+        });
+  }
+
+  void check_backup_and_restore(const Endpoint& endpoint) {
+    const auto received = call_manager<api::BackupMetadataResponse>(endpoint, admin_tls,
+                                                                    api::BackupMetadataRequest());
+    ASSERT_TRUE(received.is_ok()) << received.get_status().get_message();
+    EXPECT_TRUE(received->SerializeAsString() == backup.SerializeAsString());
+    const auto result = call_manager<api::RestoreMetadataResponse>(endpoint, admin_tls, restore);
+    ASSERT_TRUE(result.is_ok()) << result.get_status().get_message();
+    EXPECT_EQ(result->generation(), 3);
+  }
+
+  std::unique_ptr<grpc::Server> start_second_server(grpc::Service& service, int max_message_bytes) {
+    grpc::ServerBuilder builder;
+    builder.RegisterService(&service);
+    builder.SetMaxReceiveMessageSize(max_message_bytes);
+    builder.SetMaxSendMessageSize(max_message_bytes);
+    const TlsOptions tls = issue_test_certificate(directory.get_path(), second.name, "manager");
+    return *start_grpc_server(*load_grpc_credentials(tls), second.address, builder);
+  }
+
+  api::BackupMetadataResponse backup;
+  api::RestoreMetadataRequest restore;
+};
+
+// It forwards the unary methods, and so acts like a manager of an earlier release.
+class UnaryProxy : public api::Admin::Service {
+ public:
+  explicit UnaryProxy(api::Admin::Stub& manager) : stub(manager) {}
+
+  grpc::Status BackupMetadata(grpc::ServerContext* /*context*/,
+                              const api::BackupMetadataRequest* request,
+                              api::BackupMetadataResponse* response) override {
+    grpc::ClientContext context;
+    return stub.BackupMetadata(&context, *request, response);
+  }
+  grpc::Status RestoreMetadata(grpc::ServerContext* /*context*/,
+                               const api::RestoreMetadataRequest* request,
+                               api::RestoreMetadataResponse* response) override {
+    grpc::ClientContext context;
+    return stub.RestoreMetadata(&context, *request, response);
+  }
+
+  api::Admin::Stub& stub;
+};
+
+class StreamProxy final : public UnaryProxy {
+ public:
+  using UnaryProxy::UnaryProxy;
+
+  grpc::Status BackupMetadataStream(
+      grpc::ServerContext* /*context*/, const api::BackupMetadataRequest* request,
+      grpc::ServerWriter<api::BackupMetadataResponse>* writer) override {
+    grpc::ClientContext context;
+    const auto reader = stub.BackupMetadataStream(&context, *request);
+    for (api::BackupMetadataResponse part; reader->Read(&part);) {
+      writer->Write(part);
+    }
+    return reader->Finish();
+  }
+  grpc::Status RestoreMetadataStream(grpc::ServerContext* /*context*/,
+                                     grpc::ServerReader<api::RestoreMetadataRequest>* reader,
+                                     api::RestoreMetadataResponse* response) override {
+    grpc::ClientContext context;
+    const auto writer = stub.RestoreMetadataStream(&context, response);
+    for (api::RestoreMetadataRequest part; reader->Read(&part);) {
+      writer->Write(part);
+    }
+    writer->WritesDone();
+    return writer->Finish();
+  }
+};
+
+TEST_F(BackupStreamTest, BackupAboveTheMessageLimitIsReceivedAndRestored) {
+  api::Admin::Stub stub = create_stub(admin_tls);
+  StreamProxy proxy(stub);
+  const auto proxy_server = start_second_server(proxy, 2 * kBackupPartBytes);
+  expect_backup();
+  expect_restore();
+  check_backup_and_restore(second);
+}
+
+TEST_F(BackupStreamTest, ClientUsesTheUnaryMethodsOfAnEarlierRelease) {
+  api::Admin::Stub stub = create_stub(admin_tls);
+  UnaryProxy proxy(stub);
+  const auto proxy_server = start_second_server(proxy, kGiB);
+  expect_backup();
+  expect_restore();
+  check_backup_and_restore(second);
+}
+
+TEST_F(BackupStreamTest, OnlyAnAdminMayUseTheStreams) {
+  const TlsOptions tls = issue_test_certificate(directory.get_path(), "cinder", "volume-operator");
+  const auto received =
+      call_manager<api::BackupMetadataResponse>(first, tls, api::BackupMetadataRequest());
+  EXPECT_EQ(received.get_status().get_code(), ErrorCode::kPermissionDenied);
+  // The denial precedes the first message.
+  grpc::ClientContext context;
+  set_grpc_timeout(context, kTimeout);
+  api::RestoreMetadataResponse response;
+  EXPECT_EQ(create_stub(tls).RestoreMetadataStream(&context, &response)->Finish().error_code(),
+            grpc::StatusCode::PERMISSION_DENIED);
+}
+
+TEST_F(BackupStreamTest, StreamWithoutItsLastMessageRestoresNothing) {
+  grpc::ClientContext context;
+  api::RestoreMetadataResponse response;
+  api::Admin::Stub stub = create_stub(admin_tls);
+  const auto writer = stub.RestoreMetadataStream(&context, &response);
+  ASSERT_TRUE(writer->Write(restore) && writer->WritesDone());
+  EXPECT_EQ(writer->Finish().error_code(), grpc::StatusCode::INVALID_ARGUMENT);
 }
 
 TEST_F(AdminTest, AddressInUseIsAnError) {

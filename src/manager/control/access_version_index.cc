@@ -75,11 +75,11 @@ proto::AccessVersionList AccessVersionIndex::list_changes(const MetadataReplica&
     *this = {};
   }
   const bool is_new = revision_ == 0;
-  for (const KeyValue& record : replica.list_changes("", revision_)) {
+  for (const KeyValue& record : replica.list_changes(
+           {kVolumeKeyPrefix, kSnapshotExportKeyPrefix, kEndedExportKeyPrefix}, revision_)) {
     apply_record(record);
-    revision_ = record.revision;
   }
-  revision_ = std::max(revision_, replica.get_dropped_revision());
+  revision_ = std::max(revision_, replica.get_last_revision());
   first_revision_ = is_new ? revision_ : first_revision_;
   proto::AccessVersionList list;
   list.set_revision(revision_);

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <limits>
 #include <optional>
 #include <tuple>
 
@@ -14,20 +15,26 @@ namespace {
 namespace api = etcdserverpb;
 
 constexpr Duration kProbeTimeout = std::chrono::milliseconds(1200);
-constexpr Duration kRewriteTimeout = std::chrono::seconds(10);
-// A compaction by size retains the revisions of one interval, for watches and paged reads.
-constexpr Duration kCheckInterval = std::chrono::seconds(5);
+constexpr Duration kMinRewriteTimeout = std::chrono::seconds(10);
+// A quarter of the rate of a compaction, which sleeps for 10 ms after each 1,000 keys.
+constexpr std::int64_t kMinRewriteBytesPerSecond = 4 * kMiB;
+
+// Of a compaction or a defragmentation.
+Duration compute_rewrite_timeout(std::int64_t used_bytes) {
+  return kMinRewriteTimeout + std::chrono::seconds(used_bytes / kMinRewriteBytesPerSecond);
+}
 
 }  // namespace
 
 EtcdMaintenance::EtcdMaintenance(EventLoop& loop, CompletionDispatcher& dispatcher,
                                  const std::vector<Endpoint>& members,
-                                 const GrpcCredentials& credentials, std::uint64_t max_used_bytes)
+                                 const GrpcCredentials& credentials,
+                                 const CompactionOptions& options)
     : loop_(loop),
       dispatcher_(dispatcher),
       members_(members),
       credentials_(credentials),
-      max_used_bytes_(max_used_bytes),
+      options_(options),
       channels_(members.size()),
       task_(reclaim_continuously()) {}
 
@@ -101,7 +108,7 @@ Future<> EtcdMaintenance::add_cluster_errors(std::size_t index, std::vector<Stat
 Future<> EtcdMaintenance::reclaim_continuously() {
   std::size_t index = loop_.generate_random() % members_.size();
   while (true) {
-    co_await loop_.sleep_for(kCheckInterval);
+    co_await loop_.sleep_for(options_.check_interval);
     const Status status = co_await reclaim_space(index);
     if (!status.is_ok()) {
       index = (index + 1) % members_.size();
@@ -115,25 +122,54 @@ Future<Status> EtcdMaintenance::reclaim_space(std::size_t index) {
   const Result<api::StatusResponse> status = co_await call;
   CO_RETURN_IF_ERROR(status);
   const Revision revision = status->header().revision();
-  const Revision previous_revision = std::exchange(previous_revision_, revision);
+  const std::int64_t used_bytes = status->db_size_in_use();
+  const Duration timeout = compute_rewrite_timeout(used_bytes);
   if (!status->errors().empty()) {
-    co_return co_await clear_space_alarms(index, revision);
+    co_return co_await clear_space_alarms(index, revision, timeout);
   }
-  if (std::cmp_greater(status->db_size_in_use(), max_used_bytes_) && previous_revision != 0) {
-    co_await compact_history(index, previous_revision);
+  baseline_bytes_ = std::min(baseline_bytes_, used_bytes);
+  const Revision expired_revision = find_expired_revision(revision);
+  if (expired_revision == 0 ||
+      std::cmp_less_equal(used_bytes - baseline_bytes_, options_.max_growth_bytes)) {
+    co_return Status();
   }
-  co_return Status();
+  // A compaction may continue after its call has failed, so the next waits for the retention.
+  observed_revisions_.clear();
+  co_return co_await compact_history(index, expired_revision, timeout);
 }
 
-// It fails if another manager has compacted through `revision`, which is as good.
-Future<> EtcdMaintenance::compact_history(std::size_t index, Revision revision) {
+Revision EtcdMaintenance::find_expired_revision(Revision current_revision) {
+  // etcd was rolled back, and will reuse the observed revisions.
+  if (!observed_revisions_.empty() && current_revision < observed_revisions_.back().second) {
+    observed_revisions_.clear();
+  }
+  const TimePoint expiry_time = loop_.get_time() - options_.retention;
+  observed_revisions_.emplace_back(loop_.get_time(), current_revision);
+  while (observed_revisions_.size() > 1 && observed_revisions_[1].first <= expiry_time) {
+    observed_revisions_.pop_front();
+  }
+  const auto [time, revision] = observed_revisions_.front();
+  return time <= expiry_time ? revision : 0;
+}
+
+// The call ends with the compaction, and with all earlier ones, so a manager queues only one.
+Future<Status> EtcdMaintenance::compact_history(std::size_t index, Revision revision,
+                                                Duration timeout) {
   api::CompactionRequest request;
   request.set_revision(revision);
   request.set_physical(true);
-  std::ignore = co_await call_member(index, &api::KV::Stub::AsyncCompact, request, kRewriteTimeout);
+  const Result<api::HeaderResponse> response =
+      co_await call_member(index, &api::KV::Stub::AsyncCompact, request, timeout);
+  // Another manager's compaction through `revision` is as good.
+  if (!response.is_ok() && !is_compacted(response.get_status())) {
+    co_return response.get_status();
+  }
+  baseline_bytes_ = std::numeric_limits<std::int64_t>::max();
+  co_return Status();
 }
 
-Future<Status> EtcdMaintenance::clear_space_alarms(std::size_t index, Revision revision) {
+Future<Status> EtcdMaintenance::clear_space_alarms(std::size_t index, Revision revision,
+                                                   Duration timeout) {
   api::AlarmRequest request;
   request.set_alarm(api::NOSPACE);
   const Result<api::AlarmResponse> response =
@@ -142,18 +178,18 @@ Future<Status> EtcdMaintenance::clear_space_alarms(std::size_t index, Revision r
     co_return response.get_status();
   }
   spdlog::warn("etcd has exceeded its quota; compacting through revision={}", revision);
-  co_await compact_history(index, revision);
+  std::ignore = co_await compact_history(index, revision, timeout);
   // The quota applies to the file's size. A member that is still too large raises its alarm again.
   const api::MaintenanceRequest defragmentation;
   for (std::size_t member_index = 0; member_index < members_.size(); ++member_index) {
     std::ignore = co_await call_member(member_index, &api::Maintenance::Stub::AsyncDefragment,
-                                       defragmentation, kRewriteTimeout);
+                                       defragmentation, timeout);
   }
   request.set_action(api::AlarmRequest::DEACTIVATE);
   for (const api::AlarmResponse::Alarm& alarm : response->alarms()) {
     request.set_member_id(alarm.member_id());
-    const Result<api::AlarmResponse> deactivation =
-        co_await call_member(index, &api::Maintenance::Stub::AsyncAlarm, request, kRewriteTimeout);
+    const Result<api::AlarmResponse> deactivation = co_await call_member(
+        index, &api::Maintenance::Stub::AsyncAlarm, request, kMinRewriteTimeout);
     CO_RETURN_IF_ERROR(deactivation);
   }
   co_return Status();

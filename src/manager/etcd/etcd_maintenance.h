@@ -1,8 +1,11 @@
 #pragma once
 
+#include <deque>
 #include <memory>
+#include <utility>
 #include <vector>
 
+#include "manager/etcd/etcd_store.h"
 #include "manager/etcd/unary_call.h"
 #include "metadata/metadata_store.h"
 
@@ -15,7 +18,7 @@ class EtcdMaintenance {
  public:
   EtcdMaintenance(EventLoop& loop, CompletionDispatcher& dispatcher,
                   const std::vector<Endpoint>& members, const GrpcCredentials& credentials,
-                  std::uint64_t max_used_bytes);
+                  const CompactionOptions& options);
 
   // See MetadataStore::list_member_errors().
   Future<std::vector<Status>> list_errors();
@@ -29,16 +32,21 @@ class EtcdMaintenance {
 
   Future<> reclaim_continuously();
   Future<Status> reclaim_space(std::size_t index);
-  Future<> compact_history(std::size_t index, Revision revision);
-  Future<Status> clear_space_alarms(std::size_t index, Revision revision);
+  // Returns zero until a revision has been known for the retention.
+  Revision find_expired_revision(Revision current_revision);
+  Future<Status> compact_history(std::size_t index, Revision revision, Duration timeout);
+  Future<Status> clear_space_alarms(std::size_t index, Revision revision, Duration timeout);
 
   EventLoop& loop_;
   CompletionDispatcher& dispatcher_;
   const std::vector<Endpoint>& members_;
   const GrpcCredentials& credentials_;
-  std::uint64_t max_used_bytes_;
-  std::vector<std::shared_ptr<grpc::Channel>> channels_;  // Null until needed.
-  Revision previous_revision_ = 0;                        // At the last check.
+  CompactionOptions options_;
+  std::vector<std::shared_ptr<grpc::Channel>> channels_;           // Null until needed.
+  std::deque<std::pair<TimePoint, Revision>> observed_revisions_;  // Oldest first.
+  // The lowest size in use since this manager's last compaction. Before the first, all data counts
+  // as growth.
+  std::int64_t baseline_bytes_ = 0;
   Future<> task_;
 };
 

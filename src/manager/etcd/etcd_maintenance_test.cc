@@ -13,12 +13,31 @@ namespace {
 namespace api = etcdserverpb;
 using testing::HasSubstr;
 
+constexpr Duration kCheckInterval = std::chrono::milliseconds(20);
+
 class EtcdMaintenanceTest : public EtcdClusterTest {
  protected:
   GrpcCredentials load_credentials() { return *load_grpc_credentials(get_tls_options("manager0")); }
   MemberClient create_client(int index) { return {load_credentials(), get_endpoint(index)}; }
   std::shared_ptr<grpc::Channel> create_channel() {
     return create_grpc_channel(load_credentials(), get_endpoint(0));
+  }
+
+  void start_compacting_store(Duration retention) {
+    const CompactionOptions compaction{
+        .max_growth_bytes = 4 * kMiB, .retention = retention, .check_interval = kCheckInterval};
+    store = *create_etcd_store(*loop, {.members = {get_endpoint(0)},
+                                       .tls = get_tls_options("manager0"),
+                                       .compaction = compaction});
+  }
+
+  bool is_revision_compacted(Revision revision) {
+    api::RangeRequest request = make_quorum_probe();
+    request.set_revision(revision);
+    grpc::ClientContext context;
+    api::RangeResponse response;
+    return is_compacted(convert_transport_status(
+        api::KV::Stub(create_channel()).Range(&context, request, &response), get_endpoint(0)));
   }
 
   std::string describe_errors() {
@@ -49,9 +68,7 @@ TEST_F(EtcdMaintenanceTest, SpaceAlarmIsReportedAndCleared) {
 
 TEST_F(EtcdMaintenanceTest, LargeRevisionsAreCompactedLongBeforeTheQuota) {
   start_cluster(1);
-  store = *create_etcd_store(*loop, {.members = {get_endpoint(0)},
-                                     .tls = get_tls_options("manager0"),
-                                     .max_used_bytes = 4 * kMiB});
+  start_compacting_store(/*retention=*/kCheckInterval);
   const Revision first_revision = write_key("key", "value");
   for (int index = 0; index < 8; ++index) {
     write_key("key", std::string(kMiB, 'x'));
@@ -60,6 +77,34 @@ TEST_F(EtcdMaintenanceTest, LargeRevisionsAreCompactedLongBeforeTheQuota) {
     const Status status = wait_for(store->wait_for_changes("", first_revision)).get_status();
     return status.get_code() == ErrorCode::kNotFound;
   }));
+}
+
+TEST_F(EtcdMaintenanceTest, LiveDataAboveTheLimitIsCompactedOnceAndAfterTheRetention) {
+  constexpr Duration kRetention = 25 * kCheckInterval;
+  start_cluster(1);
+  const Revision first_revision = write_key("key", "value");
+  for (int index = 0; index < 8; ++index) {
+    write_key(fmt::format("large{}", index), std::string(kMiB, 'x'));
+  }
+  // etcd counts the pages of a write only when it has flushed them.
+  ASSERT_TRUE(wait_until([&] {
+    const auto status = create_client(0).get_status();
+    return status.is_ok() && std::cmp_greater(status->db_size_in_use(), 8 * kMiB);
+  }));
+  const TimePoint start_time = loop->get_time();
+  start_compacting_store(kRetention);
+  ASSERT_TRUE(wait_until([&] { return is_revision_compacted(first_revision); }));
+  EXPECT_GE(loop->get_time() - start_time, kRetention);
+
+  const Revision later_revision = write_key("key", "later");
+  write_key("key", "last");
+  wait_for(loop->sleep_for(3 * kRetention));
+  EXPECT_FALSE(is_revision_compacted(later_revision));
+
+  for (int index = 0; index < 8; ++index) {
+    write_key("key", std::string(kMiB, 'x'));
+  }
+  EXPECT_TRUE(wait_until([&] { return is_revision_compacted(later_revision); }));
 }
 
 TEST_F(EtcdMaintenanceTest, MemberThatIsNotConfiguredIsReported) {

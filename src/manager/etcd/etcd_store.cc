@@ -8,6 +8,7 @@
 #include "base/probe.h"
 #include "base/synchronization.h"
 #include "manager/etcd/etcd_maintenance.h"
+#include "manager/etcd/key_listing.h"
 #include "manager/etcd/unary_call.h"
 
 namespace twinblk {
@@ -20,26 +21,8 @@ constexpr Duration kReadTimeout = std::chrono::milliseconds(600);
 constexpr Duration kCommitTimeout = std::chrono::milliseconds(1500);
 // An idle watch tests its member this often, which also steers other calls away from a bad one.
 constexpr Duration kWatchProbeInterval = std::chrono::milliseconds(500);
-constexpr std::int64_t kPageKeyCount = 2000;
-constexpr std::string_view kCompactedMessage = "required revision has been compacted";
-
-template <typename Request>
-void set_prefix_range(Request& request, const std::string& prefix) {
-  std::string end = prefix;
-  while (!end.empty() && end.back() == '\xff') {
-    end.pop_back();
-  }
-  if (!end.empty()) {
-    end.back() = static_cast<char>(static_cast<unsigned char>(end.back()) + 1);
-  }
-  const std::string unbounded(1, '\0');
-  request.set_key(prefix.empty() ? unbounded : prefix);
-  request.set_range_end(end.empty() ? unbounded : end);
-}
-
-KeyValue convert_entry(api::KeyValue& entry) {
-  return {std::move(*entry.mutable_key()), std::move(*entry.mutable_value()), entry.mod_revision()};
-}
+// Replaces kReadTimeout after a listing's first page, since a failure discards all pages.
+constexpr Duration kPageTimeout = std::chrono::seconds(5);
 
 api::TxnRequest convert_transaction(Transaction transaction) {
   api::TxnRequest request;
@@ -91,7 +74,7 @@ class EtcdStore final : public MetadataStore {
         channels_(members_.size()),
         current_index_(loop.generate_random() % members_.size()),
         dispatcher_(loop),
-        maintenance_(loop, dispatcher_, members_, credentials_, options.max_used_bytes) {}
+        maintenance_(loop, dispatcher_, members_, credentials_, options.compaction) {}
 
   Future<Result<KeyValue>> read_key(std::string key) override {
     api::RangeRequest request;
@@ -105,25 +88,11 @@ class EtcdStore final : public MetadataStore {
   }
 
   Future<Result<KeyValueList>> read_prefix(std::string prefix) override {
-    api::RangeRequest request;
-    set_prefix_range(request, prefix);
-    request.set_limit(kPageKeyCount);
-    KeyValueList list;
-    while (true) {
-      Result<api::RangeResponse> page = co_await read_range(request);
-      CO_RETURN_IF_ERROR(page);
-      if (request.revision() == 0) {
-        request.set_revision(page->header().revision());
-      }
-      for (api::KeyValue& entry : *page->mutable_kvs()) {
-        list.entries.push_back(convert_entry(entry));
-      }
-      if (!page->more() || page->kvs().empty()) {
-        list.revision = request.revision();
-        co_return std::move(list);
-      }
-      request.set_key(list.entries.back().key + '\0');
-    }
+    const auto read_page = [this](api::RangeRequest request) {
+      const Duration timeout = request.revision() == 0 ? kReadTimeout : kPageTimeout;
+      return call_any_member(&api::KV::Stub::AsyncRange, std::move(request), timeout);
+    };
+    return list_keys(read_page, std::move(prefix));
   }
 
   // It is sent once: a repetition could report kConflict for a transaction that committed.
@@ -173,22 +142,21 @@ class EtcdStore final : public MetadataStore {
   }
 
   // An existing connection would show the certificate from before a rotation.
-  Future<std::map<std::string, std::chrono::seconds>> list_certificate_lifetimes() override {
-    std::map<std::string, std::chrono::seconds> lifetimes;
+  Future<MemberCertificates> list_member_certificates() override {
+    MemberCertificates certificates;
     std::vector<Future<>> probes;
     probes.reserve(members_.size());
     for (const Endpoint& member : members_) {
-      probes.push_back(read_certificate_lifetime(member, lifetimes));
+      probes.push_back(read_certificate(member, certificates[member.name]));
     }
     for (Future<>& probe : probes) {
       co_await probe;
     }
-    co_return std::move(lifetimes);
+    co_return std::move(certificates);
   }
 
  private:
-  Future<> read_certificate_lifetime(const Endpoint& member,
-                                     std::map<std::string, std::chrono::seconds>& lifetimes) {
+  Future<> read_certificate(const Endpoint& member, std::optional<MemberCertificate>& certificate) {
     const auto call = std::make_shared<UnaryCall<api::RangeResponse>>();
     set_grpc_timeout(call->context, 2 * kReadTimeout);
     api::KV::Stub stub(create_grpc_channel(credentials_, member));
@@ -198,7 +166,7 @@ class EtcdStore final : public MetadataStore {
     const CallGuard guard(&call->context);
     co_await completion;
     if (const auto lifetime = get_server_certificate_lifetime(credentials_, call->context)) {
-      lifetimes[member.name] = *lifetime;
+      certificate = MemberCertificate{get_server_serial_number(call->context), *lifetime};
     }
   }
 
@@ -251,10 +219,11 @@ class EtcdStore final : public MetadataStore {
 
   // `request` is idempotent.
   template <typename Request, typename Response>
-  Future<Result<Response>> call_any_member(KvMethod<Request, Response> method, Request request) {
+  Future<Result<Response>> call_any_member(KvMethod<Request, Response> method, Request request,
+                                           Duration first_timeout = kReadTimeout) {
     const std::size_t first_index = current_index_;
     for (std::size_t attempt = 0;; ++attempt) {
-      const Duration timeout = attempt < members_.size() ? kReadTimeout : 2 * kReadTimeout;
+      const Duration timeout = attempt < members_.size() ? first_timeout : 2 * first_timeout;
       Result<Response> response = co_await call_member(
           get_connection((first_index + attempt) % members_.size()), method, request, timeout);
       if (response.is_ok() || attempt + 1 == 2 * members_.size()) {
@@ -287,7 +256,7 @@ class EtcdStore final : public MetadataStore {
     Status status = co_await wait_for_stream(watch, std::move(completion));
     CO_RETURN_IF_ERROR(status);
     api::WatchRequest request;
-    set_prefix_range(*request.mutable_create_request(), prefix);
+    set_key_range(*request.mutable_create_request(), prefix, make_prefix_end(prefix));
     request.mutable_create_request()->set_start_revision(watch.revision + 1);
     Future<bool> write;
     watch.call->stream->Write(request, dispatcher_.create_tag(watch.call, write));
@@ -314,7 +283,7 @@ class EtcdStore final : public MetadataStore {
     const Result<api::RangeResponse> response = co_await call_unary_method(
         dispatcher_, members_[watch.connection.member_index], watch.connection.channel,
         &api::KV::Stub::AsyncRange, request, kReadTimeout);
-    if (!response.is_ok() && response.get_status().get_message().ends_with(kCompactedMessage)) {
+    if (is_compacted(response.get_status())) {
       co_return make_error(ErrorCode::kNotFound, "etcd has compacted revision={}", watch.revision);
     }
     co_return response.get_status();

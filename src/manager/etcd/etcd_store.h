@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <memory>
 #include <vector>
 
@@ -12,13 +13,20 @@
 
 namespace twinblk {
 
+struct CompactionOptions {
+  // Old revisions are compacted once etcd's data has grown by this much since the last compaction.
+  std::uint64_t max_growth_bytes = 512 * kMiB;
+  // A compaction retains the revisions of at least this time. A listing of all keys reads at one
+  // revision, from which a watch then continues.
+  Duration retention = std::chrono::minutes(2);
+  Duration check_interval = std::chrono::seconds(5);
+};
+
 struct EtcdStoreOptions {
   // The client addresses. A member's certificate must have its name as a DNS alternative name.
   std::vector<Endpoint> members;
   TlsOptions tls;
-  // Above it, old revisions are compacted. It is an eighth of etcd's quota, and several times the
-  // records of the largest fleet.
-  std::uint64_t max_used_bytes = 512 * kMiB;
+  CompactionOptions compaction;
 };
 
 // Returns a MetadataStore for use on the thread of `loop`, which outlives it. It connects on demand

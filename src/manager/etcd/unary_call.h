@@ -15,6 +15,11 @@ struct CallCanceller {
 // Cancels a call when its owner is destroyed.
 using CallGuard = std::unique_ptr<grpc::ClientContext, CallCanceller>;
 
+// True for the error of a read or a compaction at a revision that etcd has compacted.
+inline bool is_compacted(const Status& status) {
+  return !status.is_ok() && status.get_message().ends_with("required revision has been compacted");
+}
+
 template <typename Response>
 struct UnaryCall {
   grpc::ClientContext context;

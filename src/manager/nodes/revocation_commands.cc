@@ -1,5 +1,7 @@
 #include "manager/nodes/revocation_commands.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "io/tls/peer_revocations.h"
@@ -60,6 +62,30 @@ Status require_remaining_manager(Operation& operation, const std::set<std::strin
   }
   return make_error(ErrorCode::kFailedPrecondition,
                     "{} is the only manager; start another one before you revoke it", name);
+}
+
+// A member's replacement has the same name, so only the certificate that it presents shows whether
+// `record` revokes it. No command could reinstate a member without etcd's quorum.
+Future<Status> require_member_majority(ManagerContext& context, proto::RevocationRecord record,
+                                       std::string name) {
+  const MemberCertificates certificates = co_await context.store.list_member_certificates();
+  const std::set<std::string> serial_numbers = list_revoked_serial_numbers(record);
+  std::vector<std::string> causes;
+  for (const auto& [member, certificate] : certificates) {
+    if (!certificate) {
+      causes.push_back(member + " is unreachable");
+    } else if (serial_numbers.contains(certificate->serial_number)) {
+      causes.push_back(member + " would use a revoked certificate");
+    }
+  }
+  // A member never refuses its own certificate.
+  if (certificates.size() == 1 || 2 * causes.size() < certificates.size()) {
+    co_return Status();
+  }
+  co_return make_error(ErrorCode::kFailedPrecondition,
+                       "revoking {} would leave etcd without a majority of its {} members: {}. "
+                       "First start one of them with a new certificate",
+                       name, certificates.size(), fmt::join(causes, ", "));
 }
 
 // Returns the entries that the request adds or erases.
@@ -178,6 +204,11 @@ Future<Result<admin::v1::Revocations>> try_update_revocation(
   if (has_changed && operation.binding &&
       operation.binding->revocation_revision() != record->revision()) {
     co_return operation.make_superseded_error("changed the revocations; repeat the command");
+  }
+  if (has_changed && request.is_revoked() && operation.context.store.has_member(request.name())) {
+    const Status status =
+        co_await require_member_majority(operation.context, *record, request.name());
+    CO_RETURN_IF_ERROR(status);
   }
   if (has_changed || !transaction.mutations.empty()) {
     const Status status = co_await commit_revocations(operation, *record, std::move(transaction));

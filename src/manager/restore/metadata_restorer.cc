@@ -9,6 +9,7 @@
 #include "base/probe.h"
 #include "io/tls/peer_revocations.h"
 #include "manager/restore/plan_writer.h"
+#include "metadata/replica/backup_file.h"
 #include "metadata/revocations.h"
 
 namespace twinblk {
@@ -27,18 +28,12 @@ constexpr Duration kTransferInterval = 2s;
 constexpr Duration kNodeContactTimeout = 10s;
 
 Result<proto::MetadataSnapshot> parse_backup(std::string_view contents) {
-  proto::MetadataSnapshot snapshot;
-  if (contents.empty()) {
-    return snapshot;
-  }
-  Status status = take_file_frame(contents, snapshot);
-  if (status.is_ok() && (!contents.empty() || !snapshot.is_complete())) {
-    status = make_error(ErrorCode::kCorruption, "it is not one complete snapshot");
-  }
-  if (!status.is_ok()) {
+  Result<proto::MetadataSnapshot> snapshot =
+      contents.empty() ? proto::MetadataSnapshot() : decode_backup(contents);
+  if (!snapshot.is_ok()) {
     return make_error(ErrorCode::kCorruption,
                       "the file is not a valid metadata backup: {}. Use another one, or none",
-                      status);
+                      snapshot.get_status());
   }
   return snapshot;
 }
@@ -185,12 +180,12 @@ Future<Result<admin::v1::BackupMetadataResponse>> MetadataRestorer::back_up_meta
   CO_RETURN_IF_ERROR(status);
   status = co_await context_.cache.synchronize();
   CO_RETURN_IF_ERROR(status);
-  const proto::MetadataSnapshot snapshot =
-      store_.get_replica().make_snapshot(store_.get_position(), 0);
+  const proto::MetadataPosition position = store_.get_position();
   admin::v1::BackupMetadataResponse response;
-  append_file_frame(*response.mutable_contents(), snapshot);
-  response.set_generation(snapshot.position().generation());
+  response.set_generation(position.generation());
   response.set_key_count(store_.get_replica().get_key_count());
+  std::string contents = co_await encode_backup(context_.loop, store_.get_replica(), position);
+  response.set_contents(std::move(contents));
   co_return std::move(response);
 }
 
@@ -584,6 +579,7 @@ Future<Result<admin::v1::RestoreMetadataResponse>> MetadataRestorer::restore_met
   EventLoop& loop = context_.loop;
   Result<proto::MetadataSnapshot> backup = parse_backup(request.contents());
   CO_RETURN_IF_ERROR(backup);
+  std::string().swap(*request.mutable_contents());
   Command command{*std::move(backup), {request.lost_nodes().begin(), request.lost_nodes().end()}};
   command.abandons_refusals = request.abandon_refusals();
   command.caller = std::move(caller);

@@ -16,8 +16,6 @@ using PlanValues = std::map<std::string, std::string>;
 
 // Precedes each key of the verified records from before a restore that refused every volume.
 inline constexpr std::string_view kFormerKeyPrefix = "refusal/former/";
-// Precedes each key of a plan that is stored before it is applied.
-inline constexpr std::string_view kStagedKeyPrefix = "refusal/staged/";
 
 // An unreadable record stays as it is, and `twinblk status` reports it.
 template <typename Record>

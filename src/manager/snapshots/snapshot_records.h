@@ -12,7 +12,6 @@
 
 namespace twinblk {
 
-inline constexpr std::string_view kSnapshotKeyPrefix = "snapshots/";
 // Unfinished attempts, and the snapshots that a root may still have after their deletion.
 inline constexpr std::string_view kSnapshotRemovalKeyPrefix = "snapshot_removals/";
 inline constexpr std::string_view kSnapshotExportKeyPrefix = "snapshot_exports/";

@@ -33,7 +33,7 @@ Future<std::vector<std::string>> list_expiring_certificates(ManagerContext& cont
   if (!context.network.get_certificate_lifetime()) {
     co_return descriptions;
   }
-  Future<std::map<std::string, seconds>> members = context.store.list_certificate_lifetimes();
+  Future<MemberCertificates> members = context.store.list_member_certificates();
   std::map<std::string, seconds> lifetimes;
   Semaphore call_limit(kMaxConcurrentCallCount);
   std::vector<Future<>> queries;
@@ -46,11 +46,13 @@ Future<std::vector<std::string>> list_expiring_certificates(ManagerContext& cont
   for (Future<>& query : queries) {
     co_await query;
   }
-  const std::map<std::string, seconds> member_lifetimes = co_await members;
+  const MemberCertificates certificates = co_await members;
   // A member can have the name of a node.
-  for (const auto& [name, lifetime] : member_lifetimes) {
-    seconds& shortest = lifetimes.try_emplace(name, lifetime).first->second;
-    shortest = std::min(shortest, lifetime);
+  for (const auto& [name, certificate] : certificates) {
+    if (certificate) {
+      seconds& shortest = lifetimes.try_emplace(name, certificate->lifetime).first->second;
+      shortest = std::min(shortest, certificate->lifetime);
+    }
   }
   for (const auto& [name, lifetime] : lifetimes) {
     if (lifetime < kWarningPeriod) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "support/simulator/simulated_metadata_store.h"
+#include "support/simulator/simulated_network.h"
 #include "support/simulator/simulator.h"
 
 namespace twinblk {
@@ -13,7 +14,10 @@ TEST(VolumeHealthTest, AdviceForAnUnreadableUnconvertedBlockNamesTheSnapshots) {
   SimulatedEventLoop loop(simulator);
   SimulatedMetadataServer server(simulator);
   SimulatedMetadataStore store(server, loop);
-  const MetadataCache cache(loop, store);
+  SimulatedFabric fabric(simulator);
+  SimulatedNetwork network(fabric, loop, {"manager0", "manager"});
+  GuardedStore guarded_store(loop, network, store);
+  const MetadataCache cache(loop, guarded_store);
   proto::VolumeRecord volume;
   volume.set_name("volume0");
   volume.mutable_legacy_layer();

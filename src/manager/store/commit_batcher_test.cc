@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "support/simulator/simulated_metadata_store.h"
+#include "support/simulator/simulated_network.h"
 
 namespace twinblk {
 namespace {
@@ -24,7 +25,10 @@ class CommitBatcherTest : public testing::Test {
   SimulatedEventLoop loop{simulator};
   SimulatedMetadataServer server{simulator};
   SimulatedMetadataStore store{server, loop};
-  MetadataCache cache{loop, store};
+  SimulatedFabric fabric{simulator};
+  SimulatedNetwork network{fabric, loop, {"manager0", "manager"}};
+  GuardedStore guarded_store{loop, network, store};
+  MetadataCache cache{loop, guarded_store};
   CommitBatcher batcher{store, cache};
   std::vector<Future<Result<Revision>>> unrelated_commits;
 };

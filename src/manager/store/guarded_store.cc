@@ -269,7 +269,7 @@ Future<Result<KeyValueList>> GuardedStore::wait_for_changes(std::string prefix, 
     co_return make_error(ErrorCode::kNotFound, "the changes after revision={} are gone", revision);
   }
   KeyValueList changes;
-  changes.entries = replica_.list_changes(prefix, revision);
+  changes.entries = replica_.list_changes({prefix}, revision);
   changes.revision = std::max(revision, history_.revision);
   co_return std::move(changes);
 }

@@ -35,8 +35,8 @@ class GuardedStore final : public MetadataStore {
     return raw_store_.list_member_errors();
   }
   bool has_member(std::string_view name) const override { return raw_store_.has_member(name); }
-  Future<std::map<std::string, std::chrono::seconds>> list_certificate_lifetimes() override {
-    return raw_store_.list_certificate_lifetimes();
+  Future<MemberCertificates> list_member_certificates() override {
+    return raw_store_.list_member_certificates();
   }
 
   // Fails with kRefused, naming the next step, if the metadata is rolled back or being restored.

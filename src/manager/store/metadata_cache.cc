@@ -39,7 +39,7 @@ Status replace_record(std::map<std::string, Record>& records, const std::string&
 
 }  // namespace
 
-MetadataCache::MetadataCache(EventLoop& loop, MetadataStore& store)
+MetadataCache::MetadataCache(EventLoop& loop, GuardedStore& store)
     : loop_(loop),
       store_(store),
       watch_error_(ErrorCode::kUnavailable, "the records are not loaded yet") {
@@ -88,11 +88,10 @@ Future<Status> MetadataCache::wait_for_store_revision() {
 Future<> MetadataCache::follow_store() {
   bool needs_snapshot = true;
   while (true) {
-    Future<Result<KeyValueList>> request =
-        needs_snapshot ? store_.read_prefix("") : store_.wait_for_changes("", revision_);
-    const Result<KeyValueList> result = co_await request;
-    if (!result.is_ok()) {
-      watch_error_ = result.get_status();
+    Future<Status> step = needs_snapshot ? load_records() : apply_next_changes();
+    const Status status = co_await step;
+    if (!status.is_ok()) {
+      watch_error_ = status;
       first_failure_time_ = first_failure_time_.value_or(loop_.get_time());
       if (watch_error_.get_code() == ErrorCode::kNotFound) {
         COUNT_PROBE("manager.cache_reload");
@@ -101,26 +100,38 @@ Future<> MetadataCache::follow_store() {
       co_await loop_.sleep_for(kRetryDelay);
       continue;
     }
-    if (std::exchange(needs_snapshot, false)) {
-      records_ = {};
-      revision_ = 0;
-      if (std::ranges::count(result->entries, kRevocationsKey, &KeyValue::key) == 0) {
-        apply_entry({.key = kRevocationsKey});
-      }
-    }
-    for (const KeyValue& entry : result->entries) {
-      apply_entry(entry);
-      if (entry.value) {
-        records_.entries.insert_or_assign(entry.key, entry);
-      } else {
-        records_.entries.erase(entry.key);
-      }
-    }
-    revision_ = std::max(revision_, result->revision);
+    needs_snapshot = false;
     is_loaded_ = true;
     first_failure_time_.reset();
     progress_.notify_all();
   }
+}
+
+// The store has read every key, and shares the entries with this copy.
+Future<Status> MetadataCache::load_records() {
+  const Status status = co_await store_.wait_until_usable();
+  CO_RETURN_IF_ERROR(status);
+  records_ = {};
+  records_.entries = store_.get_replica();
+  revision_ = store_.get_history().revision;
+  if (get_entry_revision(kRevocationsKey) == 0) {
+    apply_entry({.key = kRevocationsKey});
+  }
+  for (const MetadataReplica::SharedEntry& entry : records_.entries.get_entries()) {
+    apply_entry(*entry);
+  }
+  co_return Status();
+}
+
+Future<Status> MetadataCache::apply_next_changes() {
+  Result<KeyValueList> changes = co_await store_.wait_for_changes("", revision_);
+  CO_RETURN_IF_ERROR(changes);
+  for (KeyValue& entry : changes->entries) {
+    apply_entry(entry);
+    records_.entries.apply_entry(std::move(entry));
+  }
+  revision_ = std::max(revision_, changes->revision);
+  co_return Status();
 }
 
 void MetadataCache::apply_early(const KeyValue& entry) {
@@ -249,13 +260,11 @@ Status MetadataCache::apply_node(const KeyValue& entry) {
 }
 
 Revision MetadataCache::get_entry_revision(const std::string& key) const {
-  const KeyValue* entry = find_value(records_.entries, key);
-  return entry != nullptr ? entry->revision : 0;
+  return records_.entries.find_revision(key);
 }
 
-KeyValue MetadataCache::get_entry(std::string key) const {
-  const KeyValue* entry = find_value(records_.entries, key);
-  return entry != nullptr ? *entry : KeyValue{.key = std::move(key)};
+KeyValue MetadataCache::get_entry(const std::string& key) const {
+  return records_.entries.find_entry(key);
 }
 
 const proto::VolumeRecord* MetadataCache::find_volume(std::uint64_t volume_id) const {

@@ -12,12 +12,12 @@
 
 #include "base/synchronization.h"
 #include "io/loop/event_loop.h"
+#include "manager/store/guarded_store.h"
 #include "manager/store/image_table.h"
 #include "manager/store/partner_selector.h"
 #include "manager/store/records.h"
 #include "manager/store/replica_nodes.h"
 #include "metadata/coalesced_read.h"
-#include "metadata/metadata_store.h"
 #include "proto/security.pb.h"
 
 namespace twinblk {
@@ -27,7 +27,7 @@ namespace twinblk {
 // suspends.
 class MetadataCache {
  public:
-  MetadataCache(EventLoop& loop, MetadataStore& store);
+  MetadataCache(EventLoop& loop, GuardedStore& store);
 
   EventLoop& get_loop() const { return loop_; }
   Revision get_revision() const { return revision_; }
@@ -39,7 +39,7 @@ class MetadataCache {
   // Waits until the cache reflects every transaction that committed before the call.
   Future<Status> synchronize() { return synchronization_.request_read(); }
   // Any key's value as of the watch's position.
-  KeyValue get_entry(std::string key) const;
+  KeyValue get_entry(const std::string& key) const;
   Revision get_entry_revision(const std::string& key) const;
 
   // Applies a volume or node record that this manager read or wrote, ahead of the watch.
@@ -84,7 +84,7 @@ class MetadataCache {
 
  private:
   struct Records {
-    absl::flat_hash_map<std::string, KeyValue> entries;  // By key; only the watch changes it.
+    MetadataReplica entries;  // Only the watch changes it.
     proto::ClusterRecord cluster;
     std::map<std::uint64_t, proto::VolumeRecord> volumes;
     // For find_volume(), which every sync calls for each of its volumes.
@@ -102,6 +102,8 @@ class MetadataCache {
 
   Future<Status> wait_for_store_revision();
   Future<> follow_store();
+  Future<Status> load_records();
+  Future<Status> apply_next_changes();
   void apply_entry(const KeyValue& entry);
   Status apply_volume(const KeyValue& entry);
   Status apply_image(const KeyValue& entry);
@@ -109,7 +111,7 @@ class MetadataCache {
   Status apply_node(const KeyValue& entry);
 
   EventLoop& loop_;
-  MetadataStore& store_;
+  GuardedStore& store_;
   Records records_;
   Revision revision_ = 0;
   bool is_loaded_ = false;

@@ -22,7 +22,6 @@ inline constexpr std::size_t kMaxTransactionKeyCount = 100;
 inline constexpr int kVolumeCounterBits = 40;
 
 inline constexpr std::string_view kClusterKey = "cluster";
-inline constexpr std::string_view kNameKeyPrefix = "names/";
 inline constexpr std::string_view kMarkKeyPrefix = "marks/";
 
 std::string make_name_key(std::string_view volume_name);

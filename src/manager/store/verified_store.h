@@ -23,8 +23,8 @@ class VerifiedStore final : public MetadataStore {
   Future<Result<Revision>> commit_barrier() override { return store_.commit_barrier(); }
   Future<std::vector<Status>> list_member_errors() override { return store_.list_member_errors(); }
   bool has_member(std::string_view name) const override { return store_.has_member(name); }
-  Future<std::map<std::string, std::chrono::seconds>> list_certificate_lifetimes() override {
-    return store_.list_certificate_lifetimes();
+  Future<MemberCertificates> list_member_certificates() override {
+    return store_.list_member_certificates();
   }
 
  private:

@@ -9,6 +9,7 @@
 #include "metadata/generation.h"
 #include "metadata/lease/legacy_refusal.h"
 #include "metadata/record_keys.h"
+#include "metadata/replica/replica_slices.h"
 #include "proto/stripe_placement.pb.h"
 
 namespace twinblk {
@@ -196,7 +197,7 @@ void NodeJournal::record_update(proto::JournalUpdate update) {
   updated_.notify_all();
 }
 
-proto::JournalUpdate NodeJournal::make_complete_update() const {
+proto::JournalUpdate NodeJournal::make_complete_update(Revision revision) const {
   proto::JournalUpdate update;
   *update.mutable_position() = make_position_with_terms();
   update.set_dropped_revision(dropped_revision_);
@@ -208,7 +209,10 @@ proto::JournalUpdate NodeJournal::make_complete_update() const {
         contents.replica.make_snapshot(contents.report.replica_position(), 0);
   }
   if (replica_position_.revision() != 0) {
-    *update.mutable_replica_changes() = replica_.make_snapshot(replica_position_, 0);
+    proto::MetadataSnapshot& changes = *update.mutable_replica_changes();
+    changes = replica_.make_snapshot(replica_position_, revision);
+    changes.set_is_complete(true);
+    changes.clear_start_revision();
   }
   for (const auto& [key, entry] : recent_entries_) {
     *update.add_recent_entries() = entry;
@@ -226,15 +230,21 @@ Future<> NodeJournal::write_continuously() {
     if (attempted_update_count_ == update_count_) {
       co_await wait_at_most(loop_, kWriteRetryInterval, updated_.wait());
     }
+    std::optional<FileFrameBuilder> replacement;
+    if (needs_replacement_ || file_bytes + unwritten_frames_.size() > max_file_bytes) {
+      const Revision revision = co_await encode_replica_pages(
+          loop_, replica_, replica_replacement_count_, replacement.emplace());
+      replacement->append_message(make_complete_update(revision));
+    }
     const std::uint64_t update_count = update_count_;
     const Revision replica_revision =
         (options_.keeps_replica ? replica_position_ : position_).revision();
     std::string frames = std::exchange(unwritten_frames_, {});
     file_bytes += frames.size();
     Future<Status> write;
-    if (std::exchange(needs_replacement_, false) || file_bytes > max_file_bytes) {
-      frames.clear();
-      append_file_frame(frames, make_complete_update());
+    if (replacement) {
+      needs_replacement_ = false;
+      frames = replacement->take_frame();
       file_bytes = frames.size();
       max_file_bytes = std::max(4 * file_bytes, kMinReplacedFileBytes);
       write = file_->replace_contents(std::move(frames));

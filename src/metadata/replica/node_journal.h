@@ -81,7 +81,8 @@ class NodeJournal {
   void update_former_contents(const proto::JournalUpdate& update);
   void apply_update(const proto::JournalUpdate& update);
   void record_update(proto::JournalUpdate update);
-  proto::JournalUpdate make_complete_update() const;
+  // `revision` is the result of encode_replica_pages().
+  proto::JournalUpdate make_complete_update(Revision revision) const;
   proto::MetadataPosition make_position_with_terms() const;
   proto::RestoreReportRequest describe_contents() const;
   Future<> write_continuously();
@@ -90,6 +91,7 @@ class NodeJournal {
   Future<> sync_continuously();
   Future<Status> sync_with_manager(Endpoint manager);
   void accept_replica_page(proto::MetadataSnapshot page, std::uint64_t key_count);
+  void replace_replica(MetadataReplica replica, const proto::MetadataPosition& position);
   Future<Result<Message<proto::UpdateReplicaResponse>>> update_replica(
       const PeerIdentity& peer, Message<proto::UpdateReplicaRequest> request);
   Future<> fetch_revision(std::string manager_name, Revision revision);
@@ -120,6 +122,9 @@ class NodeJournal {
   MetadataReplica replica_;
   proto::MetadataPosition replica_position_;
   proto::MetadataSnapshot replica_pages_;  // Of a transfer in progress.
+  MetadataReplica received_replica_;       // Takes the entries of these pages if they are complete.
+  std::uint64_t replica_replacement_count_ = 0;
+  Future<> replica_release_;
   // Changes would give a current position to whatever the file held, so each start replaces it.
   bool needs_complete_replica_ = true;
   Revision durable_replica_revision_ = 0;

@@ -7,6 +7,7 @@
 
 #include "base/probe.h"
 #include "metadata/replica/node_journal.h"
+#include "metadata/replica/replica_slices.h"
 #include "metadata/revocations.h"
 #include "rpc/rpc_server.h"
 
@@ -101,23 +102,45 @@ void NodeJournal::accept_replica_page(proto::MetadataSnapshot page, std::uint64_
       return;
     }
     replica_pages_ = std::move(page);
+    received_replica_ = {};
+  }
+  // Applying millions of entries after the last page would stop the shard for seconds.
+  if (replica_pages_.is_complete()) {
+    for (const proto::MetadataEntry& entry : replica_pages_.entries()) {
+      received_replica_.apply_entry(decode_entry(entry));
+    }
+    replica_pages_.clear_entries();
   }
   if (replica_pages_.next_revision() != 0) {
     return;
   }
   proto::JournalUpdate update;
   *update.mutable_replica_changes() = std::exchange(replica_pages_, {});
+  MetadataReplica received = std::exchange(received_replica_, {});
   const proto::MetadataSnapshot& changes = update.replica_changes();
   if (changes.position().revision() < replica_position_.revision() ||
       (changes.position().revision() == replica_position_.revision() && !needs_complete_replica_)) {
     return;
   }
-  needs_complete_replica_ = replica_.count_keys_after(changes) != key_count;
+  needs_complete_replica_ =
+      (changes.is_complete() ? received.get_key_count() : replica_.count_keys_after(changes)) !=
+      key_count;
   if (needs_complete_replica_) {
     COUNT_PROBE("metadata.replica_missed_deletion");
+  } else if (changes.is_complete()) {
+    replace_replica(std::move(received), changes.position());
   } else {
     record_update(std::move(update));
   }
+}
+
+void NodeJournal::replace_replica(MetadataReplica replica,
+                                  const proto::MetadataPosition& position) {
+  needs_replacement_ = true;
+  record_update({});
+  replica_release_ = destroy_replica(loop_, std::exchange(replica_, std::move(replica)));
+  replica_position_ = position;
+  ++replica_replacement_count_;
 }
 
 void NodeJournal::register_methods(RpcServer& server) {

@@ -9,6 +9,7 @@
 #include <chrono>
 
 #include "io/tls/openssl_support.h"
+#include "io/tls/revocation_list.h"
 #include "io/tls/tls_credentials.h"
 #include "io/tls/tls_session.h"
 #include "rpc/grpc/validated_tls_files.h"
@@ -117,6 +118,11 @@ std::optional<std::chrono::seconds> get_server_certificate_lifetime(
   return compute_peer_lifetime(
       credentials.files,
       find_peer_property(context.auth_context().get(), GRPC_X509_PEM_CERT_CHAIN_PROPERTY_NAME));
+}
+
+std::string get_server_serial_number(const grpc::ClientContext& context) {
+  return parse_serial_number(
+      find_peer_property(context.auth_context().get(), GRPC_X509_PEM_CERT_PROPERTY_NAME));
 }
 
 void set_grpc_timeout(grpc::ClientContext& context, Duration timeout) {

@@ -46,6 +46,7 @@ std::string get_grpc_peer_chain(const grpc::ServerContextBase& context);
 // Includes the authorities. Call it after the call has ended. Empty if it did not reach the server.
 std::optional<std::chrono::seconds> get_server_certificate_lifetime(
     const GrpcCredentials& credentials, const grpc::ClientContext& context);
+std::string get_server_serial_number(const grpc::ClientContext& context);
 
 void set_grpc_timeout(grpc::ClientContext& context, Duration timeout);
 

@@ -8,7 +8,6 @@ import time
 import tomllib
 from functools import partial
 
-from known_bugs import expect_known_bug
 from local_cluster import MIB, LocalCluster, wait_until
 from nbd_client import connect_nbd
 from test_access_control import connect_as, is_closed_within
@@ -145,6 +144,8 @@ def test_certificate_of_an_etcd_member_can_be_revoked(unstarted_cluster: LocalCl
     cluster.erase_data_directory("etcd2")
     cluster.start_node("etcd2")
     cluster.wait_until_healthy()
+    # The replacement counts toward the majority, although its name has a revoked certificate.
+    revoke_node(cluster, "etcd1")
 
 
 def test_revocation_of_a_majority_of_etcd_members_is_refused(
@@ -155,10 +156,15 @@ def test_revocation_of_a_majority_of_etcd_members_is_refused(
     revoke_node(cluster, "etcd2")
     wait_until(lambda: not is_accepted_by_etcd(cluster, "etcd2", "peer_address"), "it is refused")
     result = cluster.run("certificate", "revoke", "etcd1", "--certificate",
-                         cluster.directory / "etcd1/node.crt", "--timeout", "10s",
-                         expected_exit_code=None)
-    with expect_known_bug("majority_of_etcd_members_is_revoked"):
-        assert result.returncode != 0 and "majority" in result.stderr
+                         cluster.directory / "etcd1/node.crt", expected_exit_code=None)
+    assert result.returncode != 0 and "majority" in result.stderr
+    assert "etcd2 would use a revoked certificate" in result.stderr
+
+    cluster.kill_nodes(["etcd2"])
+    result = cluster.run("certificate", "revoke", "etcd1", "--certificate",
+                         cluster.directory / "etcd1/node.crt", expected_exit_code=None)
+    assert result.returncode != 0 and "etcd2 is unreachable" in result.stderr
+    assert len(cluster.run_json("certificate", "list-revoked")) == 1
 
 
 def test_revocation_checks_the_name_of_the_certificate(shared_cluster: LocalCluster) -> None:
