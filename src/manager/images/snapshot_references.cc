@@ -44,8 +44,8 @@ Future<Status> release_image(Operation& operation, KeyValue entry, TimePoint sta
   const Status status = co_await operation.confirm_allocation();
   CO_RETURN_IF_ERROR(status);
   // Such a clone was stored before the image's deletion, so the cache that has `entry` has it too.
-  if (std::ranges::any_of(std::views::values(context.cache.get_volumes()), [&](const auto& volume) {
-        return is_incomplete_clone(volume) && volume.parent().snapshot_id() == record->image().id();
+  if (std::ranges::any_of(context.cache.get_work_set(is_incomplete_clone), [&](const auto& clone) {
+        return clone.second->parent().snapshot_id() == record->image().id();
       })) {
     co_return Status(ErrorCode::kTimeout, "a clone of the image has no reference yet");
   }
@@ -101,12 +101,10 @@ class ReferenceMaintainer {
                     });
         }
       }
-      for (const proto::VolumeRecord& volume : std::views::values(context_.cache.get_volumes())) {
-        if (is_incomplete_clone(volume)) {
-          keep_task(
-              make_volume_key(volume.id()), kCloneCompletionDelay,
-              [id = volume.id()](Operation& operation) { return resume_clone(operation, id); });
-        }
+      for (const std::uint64_t id :
+           std::views::keys(context_.cache.get_work_set(is_incomplete_clone))) {
+        keep_task(make_volume_key(id), kCloneCompletionDelay,
+                  [id](Operation& operation) { return resume_clone(operation, id); });
       }
       previous_tasks_.clear();
     }

@@ -1,8 +1,8 @@
 #include "manager/restore/plan_writer.h"
 
 #include <algorithm>
+#include <deque>
 #include <tuple>
-#include <vector>
 
 #include "backend/conversion/freeze_record.h"
 #include "base/types.h"
@@ -12,76 +12,116 @@
 namespace twinblk {
 namespace {
 
-using Mutations = std::vector<Transaction::Mutation>;
-
 constexpr std::size_t kMaxTransactionBytes = kMiB;
-
-// Deletions come first, so that no interruption leaves two volumes with one name.
-Mutations list_mutations(const PlanValues& contents, const PlanValues& values,
-                         std::string_view prefix) {
-  Mutations mutations;
-  for (const auto& [key, value] : contents) {
-    if (!values.contains(key)) {
-      mutations.push_back({fmt::format("{}{}", prefix, key), std::nullopt});
-    }
-  }
-  for (const auto& [key, value] : values) {
-    if (const auto entry = contents.find(key); entry == contents.end() || entry->second != value) {
-      mutations.push_back({fmt::format("{}{}", prefix, key), value});
-    }
-  }
-  return mutations;
-}
+constexpr std::size_t kMaxOutstandingCommitCount = 8;
 
 // The last transaction begins the new generation. It also holds the table's header and version,
 // which must have the same revision, and the id counter, which makes an unwritten volume look
 // deleted.
-std::vector<Transaction> make_transactions(Mutations mutations, std::string_view prefix) {
-  Transaction last_transaction;
-  std::vector<Transaction> transactions;
-  std::size_t size_bytes = 0;
-  for (Transaction::Mutation& mutation : mutations) {
-    const std::string_view key = std::string_view(mutation.key).substr(prefix.size());
-    if (key.starts_with(kHistoryKeyPrefix) || key == stripe::kTableHeaderKey ||
-        key == stripe::kTableVersionKey || key == conversion::kChunkPlacementKey ||
-        key == kClusterKey) {
-      last_transaction.mutations.push_back(std::move(mutation));
-      continue;
-    }
-    if (transactions.empty() || transactions.back().mutations.size() == kMaxTransactionKeyCount ||
-        size_bytes >= kMaxTransactionBytes) {
-      transactions.emplace_back();
-      size_bytes = 0;
-    }
-    size_bytes += mutation.value.value_or("").size();
-    transactions.back().mutations.push_back(std::move(mutation));
-  }
-  if (!last_transaction.mutations.empty()) {
-    transactions.push_back(std::move(last_transaction));
-  }
-  return transactions;
+bool belongs_to_last_transaction(std::string_view key) {
+  return key.starts_with(kHistoryKeyPrefix) || key == stripe::kTableHeaderKey ||
+         key == stripe::kTableVersionKey || key == conversion::kChunkPlacementKey ||
+         key == kClusterKey;
 }
+
+// Commits mutations in their order. Only those of one kind in one family of keys, such as the
+// writes of snapshots/, may pass each other.
+class MutationWriter {
+ public:
+  MutationWriter(MetadataStore& store, Revision claim_revision, std::string_view prefix)
+      : store_(store),
+        claim_revision_(claim_revision),
+        prefix_(prefix),
+        revision_(claim_revision) {}
+
+  // If it returns true, call send_transaction() before the next mutation.
+  bool add_mutation(const std::string& key, std::optional<std::string> value) {
+    if (belongs_to_last_transaction(key)) {
+      last_transaction_.mutations.push_back({prefix_ + key, std::move(value)});
+      return false;
+    }
+    const std::pair group(std::string_view(key).substr(0, key.find('/')), value.has_value());
+    has_new_group_ |= std::exchange(group_, group) != group;
+    size_bytes_ += value ? value->size() : 0;
+    transaction_.mutations.push_back({prefix_ + key, std::move(value)});
+    return transaction_.mutations.size() == kMaxTransactionKeyCount ||
+           size_bytes_ >= kMaxTransactionBytes;
+  }
+
+  Future<Status> send_transaction() {
+    // A transaction that begins a group may also end the previous one, so it runs alone.
+    const bool is_alone = std::exchange(has_new_group_, false);
+    const Status status = co_await wait_for_commits(is_alone ? 0 : kMaxOutstandingCommitCount - 1);
+    CO_RETURN_IF_ERROR(status);
+    size_bytes_ = 0;
+    if (!transaction_.mutations.empty()) {
+      transaction_.comparisons = {{kGenerationKey, claim_revision_}};
+      commits_.push_back(store_.commit(std::exchange(transaction_, {})));
+    }
+    co_return co_await wait_for_commits(is_alone ? 0 : kMaxOutstandingCommitCount);
+  }
+
+  // Returns the last revision.
+  Future<Result<Revision>> finish_writes() {
+    Status status = co_await send_transaction();
+    CO_RETURN_IF_ERROR(status);
+    transaction_ = std::move(last_transaction_);
+    has_new_group_ = true;
+    status = co_await send_transaction();
+    CO_RETURN_IF_ERROR(status);
+    co_return revision_;
+  }
+
+ private:
+  Future<Status> wait_for_commits(std::size_t max_outstanding_count) {
+    for (; commits_.size() > max_outstanding_count; commits_.pop_front()) {
+      Future<Result<Revision>>& commit = commits_.front();
+      const Result<Revision> revision = co_await commit;
+      CO_RETURN_IF_ERROR(revision);
+      revision_ = std::max(revision_, *revision);
+    }
+    co_return Status();
+  }
+
+  MetadataStore& store_;
+  Revision claim_revision_;
+  std::string prefix_;
+  Revision revision_;
+  Transaction transaction_;
+  std::size_t size_bytes_ = 0;
+  std::pair<std::string_view, bool> group_;  // The latest mutation's family, and whether it writes.
+  bool has_new_group_ = false;
+  Transaction last_transaction_;
+  std::deque<Future<Result<Revision>>> commits_;
+};
 
 // Changes the keys after `prefix` from `contents` to `values`, while the generation record has
 // `claim_revision`. Returns the last revision.
 Future<Result<Revision>> replace_values(MetadataStore& store, Revision claim_revision,
                                         std::string_view prefix, const PlanValues& contents,
                                         const PlanValues& values) {
-  std::vector<Transaction> transactions =
-      make_transactions(list_mutations(contents, values, prefix), prefix);
-  Result<Revision> revision = claim_revision;
-  for (Transaction& transaction : transactions) {
-    transaction.comparisons = {{kGenerationKey, claim_revision}};
-    revision = co_await store.commit(std::move(transaction));
-    CO_RETURN_IF_ERROR(revision);
+  MutationWriter writer(store, claim_revision, prefix);
+  // Deletions come first, so that no interruption leaves two volumes with one name.
+  for (const auto& [key, value] : contents) {
+    if (!values.contains(key) && writer.add_mutation(key, std::nullopt)) {
+      const Status status = co_await writer.send_transaction();
+      CO_RETURN_IF_ERROR(status);
+    }
   }
-  co_return revision;
+  for (const auto& [key, value] : values) {
+    const auto entry = contents.find(key);
+    if ((entry == contents.end() || entry->second != value) && writer.add_mutation(key, value)) {
+      const Status status = co_await writer.send_transaction();
+      CO_RETURN_IF_ERROR(status);
+    }
+  }
+  co_return co_await writer.finish_writes();
 }
 
-PlanValues convert_to_values(const KeyValueList& contents) {
+PlanValues take_values(KeyValueList& contents) {
   PlanValues values;
-  for (const KeyValue& entry : contents.entries) {
-    values.emplace_hint(values.end(), entry.key, entry.value.value_or(""));
+  for (KeyValue& entry : std::exchange(contents.entries, {})) {
+    values.emplace_hint(values.end(), std::move(entry.key), std::move(entry.value).value_or(""));
   }
   return values;
 }
@@ -96,9 +136,9 @@ bool is_complete_plan(const PlanValues& staged, std::uint64_t restore_id) {
 Future<Status> write_restore_plan(MetadataStore& store, proto::GenerationRecord generation,
                                   const PlanValues& values, bool is_staged) {
   // The read precedes the claim, since other managers take over after a pause in the writes.
-  const Result<KeyValueList> list = co_await store.read_prefix("");
+  Result<KeyValueList> list = co_await store.read_prefix("");
   CO_RETURN_IF_ERROR(list);
-  PlanValues contents = convert_to_values(*list);
+  PlanValues contents = take_values(*list);
   const PlanValues staged = take_nested_values(contents, kStagedKeyPrefix);
   if (is_complete_plan(staged, generation.restore_id()) && staged != values) {
     co_return make_error(ErrorCode::kConflict, "another manager has staged a plan");
@@ -130,9 +170,9 @@ Future<Status> write_restore_plan(MetadataStore& store, proto::GenerationRecord 
 }
 
 Future<Result<PlanValues>> read_staged_plan(MetadataStore& store, std::uint64_t restore_id) {
-  const Result<KeyValueList> list = co_await store.read_prefix(std::string(kStagedKeyPrefix));
+  Result<KeyValueList> list = co_await store.read_prefix(std::string(kStagedKeyPrefix));
   CO_RETURN_IF_ERROR(list);
-  PlanValues contents = convert_to_values(*list);
+  PlanValues contents = take_values(*list);
   PlanValues staged = take_nested_values(contents, kStagedKeyPrefix);
   if (!is_complete_plan(staged, restore_id)) {
     staged.clear();

@@ -36,7 +36,8 @@ class RestorePlanner {
     const auto& refusals = plan_.history.generation.refusals();
     refusals_.assign(refusals.begin(), refusals.end());
     for (const proto::MetadataEntry& entry : input.source.snapshot.entries()) {
-      if (entry.has_value() && !entry.key().starts_with(kStagedKeyPrefix)) {
+      if (entry.has_value() && !entry.key().starts_with(kStagedKeyPrefix) &&
+          !entry.key().starts_with(kSnapshotKeyPrefix)) {
         plan_.values[entry.key()] = entry.value();
         revisions_[entry.key()] = entry.revision();
       }
@@ -47,6 +48,7 @@ class RestorePlanner {
     merge_recent_entries();
     RETURN_IF_ERROR(check_nodes());
     RETURN_IF_ERROR(check_node_count());
+    copy_snapshots();
     undrain_nodes();
     if (generation_ > kMaxGeneration) {
       return make_error(ErrorCode::kFailedPrecondition, "generation={} exceeds the limit {}",
@@ -107,6 +109,17 @@ class RestorePlanner {
     Revision shared_end = 0;
     std::set<std::string> node_names;
   };
+
+  // They are most of the keys, and no journal has them. An attempt that waits for a node omits
+  // them.
+  void copy_snapshots() {
+    auto next = plan_.values.end();
+    for (const proto::MetadataEntry& entry : input_.source.snapshot.entries()) {
+      if (entry.has_value() && entry.key().starts_with(kSnapshotKeyPrefix)) {
+        next = std::next(plan_.values.insert_or_assign(next, entry.key(), entry.value()));
+      }
+    }
+  }
 
   ReplicaNodeConfiguration read_replica_nodes() const {
     const auto entry = plan_.values.find(kReplicaNodesKey);

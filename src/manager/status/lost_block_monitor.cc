@@ -34,6 +34,10 @@ bool has_had_lost_blocks(const proto::VolumeRecord& volume) {
   return volume.has_had_lost_blocks() || !volume.lost_ranges().empty();
 }
 
+bool is_damaged_or_clone(const proto::VolumeRecord& volume) {
+  return has_had_lost_blocks(volume) || volume.has_parent();
+}
+
 // A snapshot or an image.
 struct NamedState {
   std::string name;
@@ -68,12 +72,12 @@ class LostBlockMonitor {
   using ScanKey = std::pair<SnapshotAddress, std::uint64_t>;
 
   std::vector<proto::VolumeRecord> list_updates() {
-    const auto volumes = std::views::values(context_.cache.get_volumes());
     std::vector<proto::VolumeRecord> updates;
-    if (std::ranges::none_of(volumes, has_had_lost_blocks)) {
+    if (context_.cache.get_work_set(has_had_lost_blocks).empty()) {
       return updates;
     }
-    for (const proto::VolumeRecord& volume : volumes) {
+    for (const auto& [volume_id, candidate] : context_.cache.get_work_set(is_damaged_or_clone)) {
+      const proto::VolumeRecord& volume = *candidate;
       if (is_unverified(volume) || volume.root_commit_number() == 0 ||
           volume.parent().is_incomplete() || !may_have_lost_blocks(volume)) {
         continue;

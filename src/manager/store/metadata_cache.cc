@@ -145,7 +145,10 @@ void MetadataCache::apply_early(const KeyValue& entry) {
 
 void MetadataCache::apply_entry(const KeyValue& entry) {
   Status status;
-  if (entry.key.starts_with(kVolumeKeyPrefix)) {
+  // Most keys are those of snapshots.
+  if (entry.key.starts_with(kSnapshotKeyPrefix)) {
+    status = validate_uncached_record(entry);
+  } else if (entry.key.starts_with(kVolumeKeyPrefix)) {
     status = apply_volume(entry);
   } else if (entry.key.starts_with(kNodeKeyPrefix)) {
     status = apply_node(entry);
@@ -166,6 +169,8 @@ void MetadataCache::apply_entry(const KeyValue& entry) {
   }
   if (entry.key == kReplicaNodesKey) {
     records_.replica_nodes.reset();
+  } else if (entry.key == kTermsKey) {
+    records_.work_sets.clear();
   }
   if (status.is_ok()) {
     records_.unreadable_keys.erase(entry.key);
@@ -196,6 +201,9 @@ Status MetadataCache::apply_volume(const KeyValue& entry) {
     for (const std::string& host : list_volume_hosts(*previous)) {
       records_.volume_ids_by_host[host].erase(volume_id);
     }
+    for (auto& [needs_work, work_set] : records_.work_sets) {
+      work_set.erase(volume_id);
+    }
     records_.volumes_by_id.erase(volume_id);
     records_.volumes.erase(volume_id);
     if (!entry.value) {
@@ -207,9 +215,28 @@ Status MetadataCache::apply_volume(const KeyValue& entry) {
     for (const std::string& host : list_volume_hosts(*volume)) {
       records_.volume_ids_by_host[host].insert(volume_id);
     }
-    records_.volumes_by_id[volume_id] = &(records_.volumes[volume_id] = std::move(*volume));
+    const proto::VolumeRecord& stored = records_.volumes[volume_id] = std::move(*volume);
+    records_.volumes_by_id[volume_id] = &stored;
+    for (auto& [needs_work, work_set] : records_.work_sets) {
+      if (needs_work(stored)) {
+        work_set[volume_id] = &stored;
+      }
+    }
   }
   return volume.get_status();
+}
+
+const MetadataCache::WorkSet& MetadataCache::get_work_set(VolumePredicate needs_work) {
+  const auto [entry, is_new] = records_.work_sets.try_emplace(needs_work);
+  WorkSet& work_set = entry->second;
+  if (is_new) {
+    for (const auto& [volume_id, volume] : records_.volumes) {
+      if (needs_work(volume)) {
+        work_set.emplace_hint(work_set.end(), volume_id, &volume);
+      }
+    }
+  }
+  return work_set;
 }
 
 Status MetadataCache::apply_image(const KeyValue& entry) {

@@ -27,6 +27,10 @@ namespace twinblk {
 // suspends.
 class MetadataCache {
  public:
+  // It depends only on the record.
+  using VolumePredicate = bool (*)(const proto::VolumeRecord&);
+  using WorkSet = std::map<std::uint64_t, const proto::VolumeRecord*>;  // By id.
+
   MetadataCache(EventLoop& loop, GuardedStore& store);
 
   EventLoop& get_loop() const { return loop_; }
@@ -53,6 +57,9 @@ class MetadataCache {
   const std::map<std::uint64_t, proto::VolumeRecord>& get_volumes() const {
     return records_.volumes;
   }
+  // The volumes that satisfy `needs_work`. Only the first call after a load or a new term scans all
+  // volumes; each change of a record then updates the set.
+  const WorkSet& get_work_set(VolumePredicate needs_work);
   const std::map<std::string, proto::NameRecord>& get_names() const { return records_.names; }
   const std::map<std::string, proto::NodeRecord>& get_nodes() const { return records_.nodes; }
   const ImageTable& get_image_table() const { return records_.images; }
@@ -89,6 +96,7 @@ class MetadataCache {
     std::map<std::uint64_t, proto::VolumeRecord> volumes;
     // For find_volume(), which every sync calls for each of its volumes.
     absl::flat_hash_map<std::uint64_t, const proto::VolumeRecord*> volumes_by_id;
+    std::map<VolumePredicate, WorkSet> work_sets;
     std::map<std::string, proto::NameRecord> names;
     std::map<std::string, proto::NodeRecord> nodes;
     std::map<std::string, proto::HighWaterMarkRecord> marks;  // By key.

@@ -57,16 +57,16 @@ Future<> copy_log_keys_continuously(ManagerContext& context) {
     std::erase_if(attempts, [](const auto& entry) { return entry.second.is_ready(); });
     std::vector<proto::VolumeRecord> volumes;
     std::uint64_t candidate_count = 0;
-    for (const auto& [volume_id, volume] : context.cache.get_volumes()) {
-      if (!needs_log_key(volume) || attempts.contains(volume_id)) {
+    for (const auto& [volume_id, volume] : context.cache.get_work_set(needs_log_key)) {
+      if (attempts.contains(volume_id)) {
         continue;
       }
       // A random sample, so that volumes whose attempts always fail do not exclude the others.
       if (++candidate_count <= kMaxStartCount) {
-        volumes.push_back(volume);
+        volumes.push_back(*volume);
       } else if (const std::uint64_t index = context.loop.generate_random() % candidate_count;
                  index < kMaxStartCount) {
-        volumes[index] = volume;
+        volumes[index] = *volume;
       }
     }
     for (const proto::VolumeRecord& volume : volumes) {

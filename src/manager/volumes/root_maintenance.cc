@@ -33,6 +33,10 @@ constexpr Duration kStepTimeout = std::chrono::seconds(20);
 constexpr Duration kRecodingInterval = std::chrono::minutes(1);
 constexpr std::size_t kMaxTaskCount = 64;
 
+bool needs_parent_release(const proto::VolumeRecord& record) {
+  return record.has_released_parent() && !is_unverified(record);
+}
+
 // Succeeds if the parent is deleted too.
 Future<Status> remove_clone_reference(Operation& operation, std::uint64_t clone_id,
                                       std::uint64_t parent_id, std::uint64_t snapshot_id) {
@@ -115,17 +119,14 @@ void RootMaintenance::start_volume_tasks() {
   std::vector<std::uint64_t> uncollected_ids;
   std::vector<std::uint64_t> unflattened_ids;
   std::vector<std::uint64_t> flattened_ids;
-  for (const auto& [volume_id, record] : context_.cache.get_volumes()) {
-    if (record.has_released_parent() && !is_unverified(record)) {
-      flattened_ids.push_back(volume_id);
-    }
-    if (!has_root_work(record)) {
-      continue;
-    }
-    if (!record.lease().host().empty()) {
+  for (const auto& [volume_id, record] : context_.cache.get_work_set(needs_parent_release)) {
+    flattened_ids.push_back(volume_id);
+  }
+  for (const auto& [volume_id, record] : context_.cache.get_work_set(has_root_work)) {
+    if (!record->lease().host().empty()) {
       held_ids.push_back(volume_id);
     } else {
-      (needs_flattening(record) ? unflattened_ids : uncollected_ids).push_back(volume_id);
+      (needs_flattening(*record) ? unflattened_ids : uncollected_ids).push_back(volume_id);
     }
   }
   start_tasks(holder_checks_, &RootMaintenance::keep_root_lease, std::move(held_ids));
