@@ -24,12 +24,14 @@ import grpc  # type: ignore[import]
 from google.protobuf import descriptor_pb2, descriptor_pool, message_factory  # type: ignore[import]
 
 from measurement import Figures, Settings, start_cluster
+import local_cluster
 from local_cluster import MIB, REPOSITORY, LocalCluster, Volume, run_program, wait_until
 from nbd_client import connect_nbd
 
 TRANSACTION_KEY_COUNT = 100
 OUTSTANDING_TRANSACTION_COUNT = 32
 IDLE_SECONDS = 10
+TIMEOUT_SECONDS = 1800  # Of one phase.
 BLOCK = b"x" * 4096
 
 
@@ -145,7 +147,7 @@ def measure_phase(cluster: LocalCluster, name: str) -> Iterator[Figures]:
 
 def run_until_successful(cluster: LocalCluster, *arguments: object) -> None:
     wait_until(lambda: cluster.run(*arguments, expected_exit_code=None).returncode == 0,
-               f"{arguments} succeeds", timeout_seconds=900)
+               f"{arguments} succeeds", TIMEOUT_SECONDS)
 
 
 def read_through_new_lease(cluster: LocalCluster) -> None:
@@ -184,7 +186,7 @@ def measure_backup_and_restore(cluster: LocalCluster, volume_count: int) -> None
     cluster.erase_data_directory("etcd0")
     cluster.start_node("etcd0")
     with measure_phase(cluster, "restore"):
-        result = cluster.run_json("metadata", "restore", path)
+        result = cluster.run_json("metadata", "restore", path, "--timeout", TIMEOUT_SECONDS)
     assert result["volume_count"] == volume_count + 1 and not result["refused_volumes"], result
     with measure_phase(cluster, "lease_after_restore"):
         read_through_new_lease(cluster)
@@ -201,6 +203,8 @@ def main() -> None:
     parser.add_argument("--skip-restore", action="store_true")
     parser.add_argument("--directory", type=Path, default=Path("/var/tmp"))
     arguments = parser.parse_args()
+    local_cluster.COMMAND_TIMEOUT_SECONDS = 2 * TIMEOUT_SECONDS
+    local_cluster.CLUSTER_LIFETIME_SECONDS = 4 * TIMEOUT_SECONDS
     settings = Settings("all-disk", arguments.directory, arguments.directory, 0, [], [])
     with start_cluster(settings, "--storage-nodes", 3, "--hosts", 2, "--host-shards", 1,
                        "--managers", arguments.managers) as cluster:
