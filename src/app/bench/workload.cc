@@ -41,7 +41,6 @@ struct SizeClass {
 constexpr std::array<SizeClass, 3> kFullHostSizeClasses{
     {{0.85, 1, 1}, {0.12, 2, 4}, {0.03, 8, 64}}};
 constexpr double kFullHostWriteFraction = 0.7;
-constexpr double kFullHostZipfExponent = 0.99;
 
 double compute_mean_paid_ios() {
   double mean = 0;
@@ -156,6 +155,8 @@ double ZipfDistribution::invert_integral(double area) const {
 RequestGenerator::RequestGenerator(const BenchmarkOptions& options, std::size_t volume_index,
                                    std::uint64_t block_count)
     : is_full_host_(options.profile == BenchmarkProfile::kFullHost),
+      is_sequential_(!is_full_host_ &&
+                     options.get_workload(options.volumes[volume_index]).is_sequential),
       write_fraction_(is_full_host_
                           ? kFullHostWriteFraction
                           : options.get_workload(options.volumes[volume_index]).write_fraction),
@@ -166,7 +167,7 @@ RequestGenerator::RequestGenerator(const BenchmarkOptions& options, std::size_t 
       position_count_(block_count / alignment_block_count_),
       position_stride_(choose_stride(position_count_)),
       ranks_(position_count_,
-             is_full_host_ ? kFullHostZipfExponent
+             is_full_host_ ? options.full_host_zipf_exponent
                            : options.get_workload(options.volumes[volume_index]).zipf_exponent),
       random_(combine_seed(options.seed, volume_index)) {}
 
@@ -177,7 +178,9 @@ WorkloadRequest RequestGenerator::generate_request() {
   const std::uint64_t count =
       is_full_host_ ? generate_block_count(random_) : alignment_block_count_;
   const std::uint64_t position =
-      (ranks_.generate_rank(random_) + 1) * position_stride_ % position_count_;
+      (is_sequential_ ? sequential_request_count_++
+                      : (ranks_.generate_rank(random_) + 1) * position_stride_) %
+      position_count_;
   return {.range = {std::min(position * alignment_block_count_, block_count_ - count), count},
           .is_write = random_.generate_fraction() < write_fraction_,
           .arrival_time = std::chrono::duration_cast<Duration>(
