@@ -344,17 +344,17 @@ class UnaryProxy : public api::Admin::Service {
  public:
   explicit UnaryProxy(api::Admin::Stub& manager) : stub(manager) {}
 
-  grpc::Status BackupMetadata(grpc::ServerContext* /*context*/,
+  grpc::Status BackupMetadata(grpc::ServerContext* server_context,
                               const api::BackupMetadataRequest* request,
                               api::BackupMetadataResponse* response) override {
-    grpc::ClientContext context;
-    return stub.BackupMetadata(&context, *request, response);
+    const auto context = grpc::ClientContext::FromServerContext(*server_context);
+    return stub.BackupMetadata(context.get(), *request, response);
   }
-  grpc::Status RestoreMetadata(grpc::ServerContext* /*context*/,
+  grpc::Status RestoreMetadata(grpc::ServerContext* server_context,
                                const api::RestoreMetadataRequest* request,
                                api::RestoreMetadataResponse* response) override {
-    grpc::ClientContext context;
-    return stub.RestoreMetadata(&context, *request, response);
+    const auto context = grpc::ClientContext::FromServerContext(*server_context);
+    return stub.RestoreMetadata(context.get(), *request, response);
   }
 
   api::Admin::Stub& stub;
@@ -365,20 +365,20 @@ class StreamProxy final : public UnaryProxy {
   using UnaryProxy::UnaryProxy;
 
   grpc::Status BackupMetadataStream(
-      grpc::ServerContext* /*context*/, const api::BackupMetadataRequest* request,
+      grpc::ServerContext* server_context, const api::BackupMetadataRequest* request,
       grpc::ServerWriter<api::BackupMetadataResponse>* writer) override {
-    grpc::ClientContext context;
-    const auto reader = stub.BackupMetadataStream(&context, *request);
+    const auto context = grpc::ClientContext::FromServerContext(*server_context);
+    const auto reader = stub.BackupMetadataStream(context.get(), *request);
     for (api::BackupMetadataResponse part; reader->Read(&part);) {
       writer->Write(part);
     }
     return reader->Finish();
   }
-  grpc::Status RestoreMetadataStream(grpc::ServerContext* /*context*/,
+  grpc::Status RestoreMetadataStream(grpc::ServerContext* server_context,
                                      grpc::ServerReader<api::RestoreMetadataRequest>* reader,
                                      api::RestoreMetadataResponse* response) override {
-    grpc::ClientContext context;
-    const auto writer = stub.RestoreMetadataStream(&context, response);
+    const auto context = grpc::ClientContext::FromServerContext(*server_context);
+    const auto writer = stub.RestoreMetadataStream(context.get(), response);
     for (api::RestoreMetadataRequest part; reader->Read(&part);) {
       writer->Write(part);
     }
