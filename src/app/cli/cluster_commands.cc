@@ -134,6 +134,9 @@ void add_cluster_options(Command command, ClusterOptions& options) {
   add_option({"--storage-bandwidth", "BYTES_PER_SECOND", "Likewise, as in 100MB"}, parse_bandwidth);
   add_option({"--host-shards", "N", "Threads per host (default: 1 to 4, by cores and cache size)"},
              parse_shard_count);
+  add_option({"--host-back-threads", "N",
+              "Threads per host for backend traffic (default: by shards and cores)"},
+             parse_shard_count);
   add_option({"--storage-shards", "N", "Threads per storage node, at most one for each drive"},
              parse_shard_count);
   add_option({"--cpus", "LIST",

@@ -200,40 +200,36 @@ Result<std::shared_ptr<HostBackend>> connect_host_to_backend(const ShardedNodeCo
        .max_leaf_cache_bytes = leaf_cache_bytes});
 }
 
-using BackThreads = std::vector<std::unique_ptr<BackThread>>;
-
 Status start_back_threads(const HostConfig& config, const ShardThreadOptions& options,
                           std::uint32_t shard_count, std::uint64_t device_bytes,
                           BackThreads& threads) {
   const std::uint64_t reserve_bytes =
       compute_back_thread_reserve_bytes(device_bytes / options.service_thread_count);
   for (std::uint32_t index = 0; index < options.service_thread_count; ++index) {
-    Result<std::unique_ptr<BackThread>> thread = BackThread::start_thread(
+    RETURN_IF_ERROR(threads.start_thread(
         {.name = fmt::format("back{}", index),
          .poll_duration = options.poll_duration,
          .cpus = options.get_service_cpus(shard_count, index)},
         std::bind_front(connect_host_to_backend, std::cref(config.node), reserve_bytes,
-                        config.leaf_cache_bytes / options.service_thread_count));
-    RETURN_IF_ERROR(thread);
-    threads.push_back(*std::move(thread));
+                        config.leaf_cache_bytes / options.service_thread_count)));
   }
   return {};
 }
 
-// Runs on the metrics server's thread. A shard reports the back thread with its own index.
+// Runs on the metrics server's thread. The first shard reports the back threads.
 void add_host_metrics(const BackThreads& back_threads, const HostResourceMetrics& shard,
                       MetricSet& metrics) {
   add_metrics(metrics, shard);
-  const std::uint32_t index = shard.shard_index;
-  if (index < back_threads.size()) {
-    if (const auto duration = back_threads[index]->read_busy_duration(kShardScrapeTimeout)) {
+  for (std::uint32_t index = 0; shard.shard_index == 0 && index < back_threads.get_thread_count();
+       ++index) {
+    if (const auto duration = back_threads.read_busy_duration(index, kShardScrapeTimeout)) {
       add_metrics(metrics, BackThreadMetrics{*duration, index});
     }
   }
 }
 
 Future<Status> serve_host_shard(const HostConfig& config, const ShardedNode& node,
-                                const BackThreads& back_threads, MetricsServer& metrics,
+                                BackThreads& back_threads, MetricsServer& metrics,
                                 std::span<HostShard*> running_shards, UringEventLoop& loop,
                                 std::uint32_t shard_index) {
   std::unique_ptr<Device> device = node.create_device(loop, shard_index);
@@ -272,8 +268,7 @@ Future<Status> serve_host_shard(const HostConfig& config, const ShardedNode& nod
   if (config.recent_data_bytes) {
     options.recent_data_bytes = node.divide_among_shards(*config.recent_data_bytes);
   }
-  const std::unique_ptr<HostBackend> backend =
-      back_threads[shard_index % back_threads.size()]->connect_shard(loop);
+  const std::unique_ptr<HostBackend> backend = back_threads.connect_shard(loop);
   auto streaming_network_creation = create_threaded_network(loop, config.node.tls);
   const auto streaming_network = co_await streaming_network_creation;
   CO_RETURN_IF_ERROR(streaming_network);
@@ -460,10 +455,12 @@ Status run_host_daemon(const HostConfig& config) {
   RETURN_IF_ERROR(create_socket_directory(config.socket_directory, config.socket_group));
   remove_stale_export_sockets(config.socket_directory);
   std::vector<HostShard*> shards(node->get_shard_count());  // Each is used by its own thread.
-  BackThreads back_threads;
-  MetricsServer metrics(node->get_shard_count(), kShardScrapeTimeout);
   ShardThreadOptions options = config.node.threads;
-  options.service_thread_count = count_back_threads(node->get_shard_count());
+  options.service_thread_count = static_cast<std::uint32_t>(config.back_thread_count.value_or(
+      count_back_threads(node->get_shard_count(),
+                         options.cpus.empty() ? count_available_cores() : options.cpus.size())));
+  BackThreads back_threads(options.service_thread_count);
+  MetricsServer metrics(node->get_shard_count(), kShardScrapeTimeout);
   const auto start_services = [&]() -> Status {
     RETURN_IF_ERROR(make_metrics_starter(metrics, config.node)());
     return start_back_threads(config, options, node->get_shard_count(),
@@ -471,8 +468,8 @@ Status run_host_daemon(const HostConfig& config) {
   };
   return run_shard_threads(
       node->get_shard_count(), options, start_services,
-      std::bind_front(serve_host_shard, std::cref(config), std::cref(*node),
-                      std::cref(back_threads), std::ref(metrics), std::span(shards)),
+      std::bind_front(serve_host_shard, std::cref(config), std::cref(*node), std::ref(back_threads),
+                      std::ref(metrics), std::span(shards)),
       [&shards](std::uint32_t index) { return stop_host_shard(shards[index]); });
 }
 

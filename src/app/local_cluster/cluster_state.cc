@@ -82,7 +82,8 @@ ClusterState decode_state(const nlohmann::json& document) {
       state.options[name] = value.get<std::uint64_t>();
     }
   }
-  // The files of earlier releases lack this option.
+  // The files of earlier releases lack these options.
+  state.options.try_emplace("host-back-threads", std::uint64_t{0});
   state.options.try_emplace("storage-drives", std::uint64_t{1});
   return state;
 }
@@ -154,6 +155,7 @@ Result<ClusterOptions> complete_options(const ClusterOptions& requested, std::ui
        {"storage-size", kTiB},
        {"storage-drives", std::uint64_t{1}},
        {"storage-directory", std::string()},
+       {"host-back-threads", std::uint64_t{0}},  // Each host chooses.
        {"cpus", std::string()},
        {"storage-iops", std::uint64_t{0}},
        {"storage-bandwidth", std::uint64_t{0}},

@@ -66,9 +66,11 @@ std::string format_path(const ClusterState& state, const ClusterNode& node,
 CpuList assign_cpus(const ClusterState& state, const ClusterNode& node) {
   const Result<CpuList> cpus = parse_cpu_list(std::get<std::string>(state.options.at("cpus")));
   std::span<const std::uint32_t> rest = cpus.is_ok() ? *cpus : std::span<const std::uint32_t>();
+  const std::uint64_t requested_back_count = state.get_integer_option("host-back-threads");
   for (const ClusterNode& candidate : state.nodes) {
     const std::uint64_t shard_count = candidate.port_count;
-    const std::uint64_t back_count = count_back_threads(shard_count);
+    const std::uint64_t back_count =
+        requested_back_count != 0 ? requested_back_count : count_min_back_threads(shard_count);
     const std::uint64_t count = candidate.role == "host"      ? shard_count + back_count
                                 : candidate.role == "storage" ? shard_count
                                                               : 0;
@@ -91,6 +93,9 @@ Status add_host_keys(const ClusterState& state, const ClusterNode& node, toml::t
   config.insert("destage_delay",
                 fmt::format("{}us", state.get_integer_option("destage-delay") / 1000));
   config.insert("device", toml::table{{"size", get_toml_integer(state, "cache-size")}});
+  if (state.get_integer_option("host-back-threads") != 0) {
+    config.insert("back_threads", get_toml_integer(state, "host-back-threads"));
+  }
   // The daemon's default assumes that it has the machine to itself.
   if (!config.contains("cpus") &&
       count_available_cores() < 2 * state.get_integer_option("hosts") * node.port_count + 2) {

@@ -24,11 +24,6 @@ class ThreadedVolume : public Volume {
     });
   }
 
-  void charge_image_reads(std::uint64_t paid_io_count) override {
-    channel_.post(
-        [paid_io_count, slot = volume_.get_slot()] { (*slot)->charge_image_reads(paid_io_count); });
-  }
-
   void record_split_reads(std::uint64_t paid_io_count) override {
     channel_.post(
         [paid_io_count, slot = volume_.get_slot()] { (*slot)->record_split_reads(paid_io_count); });
@@ -81,7 +76,17 @@ class ThreadedVolume : public Volume {
 
 class ThreadedCommittingVolume final : public ThreadedVolume<CommittingVolume> {
  public:
-  using ThreadedVolume::ThreadedVolume;
+  // It removes the volume from `assignment`.
+  ThreadedCommittingVolume(CallChannel& channel, ThreadAssignment& assignment, VolumeId volume_id)
+      : ThreadedVolume(channel), assignment_(assignment), volume_id_(volume_id) {}
+  ~ThreadedCommittingVolume() override { assignment_.remove_volume(volume_id_); }
+
+  void set_rate(const VolumeRate& rate) override {
+    if (std::exchange(paid_iops_, rate.paid_iops) != rate.paid_iops) {
+      assignment_.set_paid_iops(volume_id_, rate.paid_iops);
+    }
+    ThreadedVolume::set_rate(rate);
+  }
 
   Future<Result<RootState>> acquire_root(RootVersion anchor, Sequence trim_sequence) override {
     return get_channel().call<Result<RootState>>(
@@ -152,6 +157,11 @@ class ThreadedCommittingVolume final : public ThreadedVolume<CommittingVolume> {
     return get_channel().call<Status>(
         [slot = get_slot()] { return (*slot)->collect_before_release(); });
   }
+
+ private:
+  ThreadAssignment& assignment_;
+  VolumeId volume_id_;
+  std::optional<std::uint64_t> paid_iops_;  // Of the latest set_rate().
 };
 
 class ThreadedLayeredVolume final : public ThreadedVolume<LayeredVolume> {
@@ -174,50 +184,126 @@ class ThreadedLayeredVolume final : public ThreadedVolume<LayeredVolume> {
   }
 };
 
+// A snapshot that is open on every thread, so that a clone's pacer counts all reads of its image. A
+// thread loads it at its first use.
+class RoutedSnapshot final : public LayeredVolume {
+ public:
+  RoutedSnapshot(std::vector<std::unique_ptr<LayeredVolume>> views,
+                 const ThreadAssignment& assignment)
+      : assignment_(assignment),
+        views_(std::move(views)),
+        default_view_(*views_[assignment.get_default_thread()]) {}
+
+  Future<Status> renew_access() override {
+    std::vector<Future<Status>> renewals;
+    renewals.reserve(views_.size());
+    for (const std::unique_ptr<LayeredVolume>& view : views_) {
+      renewals.push_back(view->renew_access());
+    }
+    Status first_error;
+    for (Future<Status>& renewal : renewals) {
+      const Status status = co_await renewal;
+      first_error = first_error.is_ok() ? status : first_error;
+    }
+    co_return first_error;
+  }
+
+  Future<Result<std::vector<Extent>>> read_for_payer(BlockRange range, ReadPayer payer) override {
+    return get_payer_view(payer).read_for_payer(range, payer);
+  }
+
+  Future<Result<std::vector<BlockRange>>> find_allocated_ranges_for_payer(
+      BlockRange range, ReadPayer payer) override {
+    return get_payer_view(payer).find_allocated_ranges_for_payer(range, payer);
+  }
+
+  Future<Result<std::vector<Extent>>> read(BlockRange range) override {
+    return default_view_.read(range);
+  }
+
+  Future<Result<std::vector<BlockRange>>> find_allocated_ranges(BlockRange range) override {
+    return default_view_.find_allocated_ranges(range);
+  }
+
+  Future<Result<WrittenRanges>> find_written_ranges(BlockRange range) override {
+    return default_view_.find_written_ranges(range);
+  }
+
+  Future<Result<std::vector<BlockRange>>> find_changed_ranges(std::uint64_t other_snapshot_id,
+                                                              BlockRange range) override {
+    return default_view_.find_changed_ranges(other_snapshot_id, range);
+  }
+
+  Future<Result<bool>> check_for_lost_blocks() override {
+    return default_view_.check_for_lost_blocks();
+  }
+
+  void set_rate(const VolumeRate& rate) override { default_view_.set_rate(rate); }
+
+ private:
+  LayeredVolume& get_payer_view(const ReadPayer& payer) const {
+    return *views_[assignment_.find_payer_thread(payer.volume_id)];
+  }
+
+  const ThreadAssignment& assignment_;
+  std::vector<std::unique_ptr<LayeredVolume>> views_;  // By thread.
+  LayeredVolume& default_view_;
+};
+
 class ThreadedBackend final : public HostBackend {
  public:
-  ThreadedBackend(std::unique_ptr<CallChannel> channel, HostBackend& backend)
-      : channel_(std::move(channel)), backend_(backend) {}
+  ThreadedBackend(std::vector<BackThreadLink> links, ThreadAssignment& assignment)
+      : links_(std::move(links)), assignment_(assignment) {}
 
   void store_capability(const proto::SignedCapability& capability) override {
-    channel_->post([capability, backend = &backend_] { backend->store_capability(capability); });
+    for (const BackThreadLink& link : links_) {
+      link.channel->post(
+          [capability, backend = link.backend] { backend->store_capability(capability); });
+    }
   }
 
   std::unique_ptr<CommittingVolume> open_stripe_volume(VolumeId volume_id, Epoch epoch,
-                                                       std::uint64_t root_group_id) override {
-    auto volume = std::make_unique<ThreadedCommittingVolume>(*channel_);
-    channel_->post([=, backend = &backend_, slot = volume->get_slot()] {
-      *slot = backend->open_stripe_volume(volume_id, epoch, root_group_id);
+                                                       std::uint64_t root_group_id,
+                                                       std::uint64_t paid_iops) override {
+    const BackThreadLink& link = links_[assignment_.add_volume(volume_id, paid_iops)];
+    auto volume = std::make_unique<ThreadedCommittingVolume>(*link.channel, assignment_, volume_id);
+    link.channel->post([=, backend = link.backend, slot = volume->get_slot()] {
+      *slot = backend->open_stripe_volume(volume_id, epoch, root_group_id, paid_iops);
     });
     return volume;
   }
 
   std::unique_ptr<LayeredVolume> open_snapshot(SnapshotAddress snapshot) override {
-    auto volume = std::make_unique<ThreadedLayeredVolume>(*channel_);
-    channel_->post([snapshot, backend = &backend_, slot = volume->get_slot()] {
-      *slot = backend->open_snapshot(snapshot);
-    });
-    return volume;
+    std::vector<std::unique_ptr<LayeredVolume>> views;
+    for (const BackThreadLink& link : links_) {
+      auto view = std::make_unique<ThreadedLayeredVolume>(*link.channel);
+      link.channel->post([snapshot, backend = link.backend, slot = view->get_slot()] {
+        *slot = backend->open_snapshot(snapshot);
+      });
+      views.push_back(std::move(view));
+    }
+    return std::make_unique<RoutedSnapshot>(std::move(views), assignment_);
   }
 
   std::unique_ptr<BackendVolume> open_legacy_layer(const proto::LegacyLayer& layer) override {
-    auto volume = std::make_unique<ThreadedVolume<BackendVolume>>(*channel_);
-    channel_->post([layer, backend = &backend_, slot = volume->get_slot()] {
+    const BackThreadLink& link = links_[assignment_.get_default_thread()];
+    auto volume = std::make_unique<ThreadedVolume<BackendVolume>>(*link.channel);
+    link.channel->post([layer, backend = link.backend, slot = volume->get_slot()] {
       *slot = backend->open_legacy_layer(layer);
     });
     return volume;
   }
 
  private:
-  std::unique_ptr<CallChannel> channel_;
-  HostBackend& backend_;
+  std::vector<BackThreadLink> links_;
+  ThreadAssignment& assignment_;
 };
 
 }  // namespace
 
-std::unique_ptr<HostBackend> create_threaded_backend(std::unique_ptr<CallChannel> channel,
-                                                     HostBackend& backend) {
-  return std::make_unique<ThreadedBackend>(std::move(channel), backend);
+std::unique_ptr<HostBackend> create_threaded_backend(std::vector<BackThreadLink> links,
+                                                     ThreadAssignment& assignment) {
+  return std::make_unique<ThreadedBackend>(std::move(links), assignment);
 }
 
 }  // namespace twinblk

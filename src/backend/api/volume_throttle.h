@@ -45,8 +45,6 @@ class VolumeThrottle {
   // Completes when the rate controller next delays a request.
   virtual Future<BackendThrottling> wait_for_throttling() = 0;
 
-  // Charges this volume for reads that read_for_payer() of another Backend has completed.
-  virtual void charge_image_reads(std::uint64_t /*paid_io_count*/) {}
   // Reports the paid I/Os that a clone has added by dividing reads between this volume and its
   // image.
   virtual void record_split_reads(std::uint64_t /*paid_io_count*/) {}

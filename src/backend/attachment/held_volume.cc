@@ -148,10 +148,6 @@ class HeldVolume final : public CommittingVolume {
       layers_->set_rate(rate);
     }
   }
-  void charge_image_reads(std::uint64_t paid_io_count) override {
-    store_->get_pacer().get_guest_pacer().charge_image_reads(static_cast<double>(paid_io_count),
-                                                             clients_.loop.get_time());
-  }
   void record_split_reads(std::uint64_t paid_io_count) override {
     store_->get_pacer().get_guest_pacer().record_split_reads(static_cast<double>(paid_io_count),
                                                              clients_.loop.get_time());

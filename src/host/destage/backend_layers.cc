@@ -29,14 +29,13 @@ std::unique_ptr<BackendVolume> BackendLayers::wrap_backend(ShardContext& context
       cache->adopt_kept_blocks(make_stamp(record, last_sequence));
     }
   }
-  BackendVolume* const object = backend.get();
   cache->set_backend(std::move(backend));
   cache_ = cache.get();
   backend = std::move(cache);
   if (record.has_parent() && !is_parent_dropped_) {
     auto clone = std::make_unique<CloneVolume>(
         std::move(backend),
-        context.image_cache.create_view(record.parent(), VolumeId{record.id()}, statistics, object),
+        context.image_cache.create_view(record.parent(), VolumeId{record.id()}, statistics),
         record.parent().block_count() * kBlockSize, &context.loop);
     clone_ = clone.get();
     backend = std::move(clone);

@@ -7,9 +7,7 @@
 
 #include "backend/api/extents.h"
 #include "backend/api/read_only_volume.h"
-#include "base/back_thread_count.h"
 #include "base/backoff.h"
-#include "base/paid_io.h"
 #include "base/probe.h"
 #include "base/synchronization.h"
 #include "base/task_set.h"
@@ -203,11 +201,8 @@ class ImageCache::OpenImage {
 class ImageCache::View final : public ReadOnlyVolume {
  public:
   View(ImageCache& cache, const proto::ParentSnapshot& image, VolumeId volume_id,
-       ReadStatistics& statistics, BackendVolume* object)
-      : cache_(cache),
-        image_(cache.find_or_open_image(image)),
-        statistics_(statistics),
-        object_(object) {
+       ReadStatistics& statistics)
+      : cache_(cache), image_(cache.find_or_open_image(image)), statistics_(statistics) {
     *request_.mutable_image() = image;
     request_.set_volume_id(to_integer(volume_id));
     image_->renew_access();
@@ -242,9 +237,6 @@ class ImageCache::View final : public ReadOnlyVolume {
       const Result<PartitionRead> result = co_await read;
       CO_RETURN_IF_ERROR(result);
       miss_bytes += result->miss_bytes;
-      if (object_ != nullptr && result->is_from_other_back_thread && result->miss_bytes > 0) {
-        object_->charge_image_reads(count_paid_ios(result->miss_bytes));
-      }
       for (const Extent& extent : result->extents) {
         partition.append_image_extents(extent, extents);
       }
@@ -309,7 +301,6 @@ class ImageCache::View final : public ReadOnlyVolume {
   ImageCache& cache_;
   std::shared_ptr<OpenImage> image_;
   ReadStatistics& statistics_;
-  BackendVolume* object_;
   VolumeRate rate_;
   proto::ReadImageRequest request_;
   TimePoint read_time_;
@@ -338,9 +329,8 @@ void ImageCache::register_methods(RpcServer& server) {
 
 std::unique_ptr<BackendVolume> ImageCache::create_view(const proto::ParentSnapshot& image,
                                                        VolumeId volume_id,
-                                                       ReadStatistics& statistics,
-                                                       BackendVolume* object) {
-  return std::make_unique<View>(*this, image, volume_id, statistics, object);
+                                                       ReadStatistics& statistics) {
+  return std::make_unique<View>(*this, image, volume_id, statistics);
 }
 
 void ImageCache::keep_cached_blocks() {
@@ -397,10 +387,7 @@ Future<Result<PartitionRead>> ImageCache::read_from_other_shard(proto::ReadImage
       range, body.run_lengths(), {}, body.checksums(), body.key_ids(), response->payload);
   CO_RETURN_IF_ERROR(extents);
   COUNT_PROBE("image.partition_read_from_other_shard");
-  const std::uint32_t thread_count = count_back_threads(shard_.shard_count);
-  co_return PartitionRead{
-      *std::move(extents), std::min(body.miss_bytes(), range.get_size_bytes()),
-      request.partition_index() % thread_count != shard_.shard_index % thread_count};
+  co_return PartitionRead{*std::move(extents), std::min(body.miss_bytes(), range.get_size_bytes())};
 }
 
 Future<Result<Message<proto::ReadImageResponse>>> ImageCache::serve_read(

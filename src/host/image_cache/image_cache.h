@@ -35,12 +35,10 @@ class ImageCache {
   void register_methods(RpcServer& server);
 
   // Returns the image as the clone `volume_id` reads it. A read counts as a miss only if it made
-  // the backend read. `object` is the clone's own, and is charged for the misses of other back
-  // threads. It, the cache and `statistics` outlive the result.
+  // the backend read. The cache and `statistics` outlive the result.
   // Every shard renews its capabilities for the image, so each lease needs a view of its own.
   std::unique_ptr<BackendVolume> create_view(const proto::ParentSnapshot& image, VolumeId volume_id,
-                                             ReadStatistics& statistics,
-                                             BackendVolume* object = nullptr);
+                                             ReadStatistics& statistics);
   // For a planned stop. The cache must be destroyed before the caller suspends.
   void keep_cached_blocks();
 

@@ -5,7 +5,6 @@
 
 #include "backend/api/extents.h"
 #include "backend/api/read_only_volume.h"
-#include "base/back_thread_count.h"
 
 namespace twinblk {
 namespace {
@@ -21,11 +20,9 @@ class PartitionView final : public ReadOnlyVolume {
   }
 
   Future<Result<std::vector<Extent>>> read_for_payer(BlockRange range, ReadPayer payer) override {
-    // `payer` has this partition's rate, and all partitions of a back thread share one pacer.
-    const std::uint64_t partition_count =
-        divide_rounding_up(partition_.count, count_back_threads(partition_.count));
-    payer.paid_iops *= partition_count;
-    payer.weight *= partition_count;
+    // `payer` has this partition's rate, and all partitions share one pacer.
+    payer.paid_iops *= partition_.count;
+    payer.weight *= partition_.count;
     ExtentReads reads;
     for (const BlockRange& image_range : partition_.list_image_ranges(range)) {
       reads.push_back(image_->read_for_payer(image_range, payer));

@@ -12,9 +12,8 @@
 namespace twinblk {
 
 struct PartitionRead {
-  std::vector<Extent> extents;             // In the partition's addresses.
-  std::uint64_t miss_bytes = 0;            // What the backend was asked for because of this read.
-  bool is_from_other_back_thread = false;  // If so, the clone's own pacer has not counted it.
+  std::vector<Extent> extents;   // In the partition's addresses.
+  std::uint64_t miss_bytes = 0;  // What the backend was asked for because of this read.
 };
 
 // The cached blocks and the known holes of one partition of an image. The read cache stores no

@@ -164,7 +164,8 @@ struct NodeProcess final : ExportFactory {
   std::vector<std::unique_ptr<SimulatedDevice>> foreign_devices;
   std::vector<std::unique_ptr<ClusterBinding>> labels;
   std::vector<std::unique_ptr<JournalFile>> journal_files;
-  std::map<std::uint32_t, std::shared_ptr<HostBackend>> shared_backends;  // By back thread.
+  std::vector<std::shared_ptr<HostBackend>> shared_backends;  // By back thread.
+  std::optional<ThreadAssignment> thread_assignment;
   std::vector<std::unique_ptr<HostBackend>> backends;
   std::vector<std::unique_ptr<HostShard>> host_shards;
   std::vector<std::unique_ptr<stripe::StripeServer>> stripe_servers;
@@ -435,16 +436,23 @@ std::uint32_t SimulatedCluster::count_devices_per_shard(NodeType type) const {
 
 Future<Status> SimulatedCluster::start_host_shard(SimulatedNode& node, ShardOptions shard) {
   NodeProcess& process = *node.process;
-  std::shared_ptr<HostBackend>& shared_backend =
-      process.shared_backends[shard.shard_index % count_back_threads(shard.shard_count)];
-  if (!shared_backend) {
-    const StripeClusterOptions& stripes = options_.stripes;
-    shared_backend = connect_to_backend(
-        process.loop, backend_filters_[node.name].wrap_network(process.network), manager_endpoints_,
-        {stripes.map_memory_bytes, stripes.stripe_data_page_count});
+  const std::uint32_t thread_count = count_back_threads(shard.shard_count, 2 * shard.shard_count);
+  if (!process.thread_assignment) {
+    process.thread_assignment.emplace(thread_count);
+  }
+  std::vector<BackThreadLink> links;
+  for (std::uint32_t index = 0; index < thread_count; ++index) {
+    if (index == process.shared_backends.size()) {
+      const StripeClusterOptions& stripes = options_.stripes;
+      process.shared_backends.push_back(connect_to_backend(
+          process.loop, backend_filters_[node.name].wrap_network(process.network),
+          manager_endpoints_, {stripes.map_memory_bytes, stripes.stripe_data_page_count}));
+    }
+    links.push_back(
+        {std::make_unique<SimulatedChannel>(process.loop), process.shared_backends[index].get()});
   }
   HostBackend& backend = *process.backends.emplace_back(
-      create_threaded_backend(std::make_unique<SimulatedChannel>(process.loop), *shared_backend));
+      create_threaded_backend(std::move(links), *process.thread_assignment));
   HostOptions options{.shard = shard,
                       .destage_delay = options_.destage_delay,
                       .recent_data_bytes = options_.recent_data_bytes};

@@ -211,6 +211,8 @@ HostConfig read_host(const ConfigTable& root) {
   HostOptions& options = config.options;
   read_override(root, "dirty_fraction", options.dirty_fraction,
                 make_real_parser(kMinDirtyFraction, kMaxDirtyFraction));
+  config.back_thread_count =
+      root.read_optional<std::uint64_t>("back_threads", make_integer_parser(1, kMaxShardCount));
   config.max_paid_iops =
       root.read_optional<std::uint64_t>("max_paid_iops", make_integer_parser(0, kMaxIops));
   read_override(root, "destage_delay", options.destage_delay, parse_duration);

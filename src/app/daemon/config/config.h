@@ -66,7 +66,8 @@ struct HostConfig {
   std::optional<gid_t> socket_group;
   ThrottleLimits throttle;
   HostOptions options;
-  // The defaults of these two follow the shard count, which the device's label may override.
+  // The defaults of these three follow the shard count, which the device's label may override.
+  std::optional<std::uint64_t> back_thread_count;
   std::optional<std::uint64_t> max_paid_iops;
   std::optional<std::uint64_t> recent_data_bytes;
   std::uint64_t leaf_cache_bytes = UINT64_MAX;  // The back threads divide it equally.

@@ -8,39 +8,40 @@
 
 namespace twinblk {
 
-Result<std::unique_ptr<BackThread>> BackThread::start_thread(LoopThread::Options options,
-                                                             const BackendFactory& factory) {
+Status BackThreads::start_thread(LoopThread::Options options, const BackendFactory& factory) {
   Result<std::unique_ptr<LoopThread>> thread = LoopThread::start_thread(std::move(options));
   RETURN_IF_ERROR(thread);
   UringEventLoop& loop = (*thread)->get_loop();
-  auto back_thread = std::make_unique<BackThread>(*std::move(thread));
-  const auto created = std::make_shared<std::promise<Status>>();
-  std::future<Status> creation = created->get_future();
-  loop.post([&, created] {
-    Result<std::shared_ptr<HostBackend>> backend = factory(loop);
-    const Status status = backend.get_status();
-    if (status.is_ok()) {
-      back_thread->backend_ = *std::move(backend);
-    }
-    created->set_value(status);
-  });
-  const Status status = creation.get();
-  RETURN_IF_ERROR(status);
-  return back_thread;
+  const auto created = std::make_shared<std::promise<Result<std::shared_ptr<HostBackend>>>>();
+  auto creation = created->get_future();
+  loop.post([&, created] { created->set_value(factory(loop)); });
+  Result<std::shared_ptr<HostBackend>> backend = creation.get();
+  RETURN_IF_ERROR(backend);
+  threads_.push_back({*std::move(backend), *std::move(thread)});
+  return {};
 }
 
-BackThread::~BackThread() {
-  thread_->get_loop().post([this] { backend_.reset(); });
+BackThreads::~BackThreads() {
+  for (Thread& thread : threads_) {
+    thread.loop_thread->get_loop().post([&thread] { thread.backend.reset(); });
+  }
 }
 
-std::unique_ptr<HostBackend> BackThread::connect_shard(UringEventLoop& shard_loop) {
-  return create_threaded_backend(create_ring_channel(shard_loop, thread_->get_loop()), *backend_);
+std::unique_ptr<HostBackend> BackThreads::connect_shard(UringEventLoop& shard_loop) {
+  std::vector<BackThreadLink> links;
+  links.reserve(threads_.size());
+  for (const Thread& thread : threads_) {
+    links.push_back(
+        {create_ring_channel(shard_loop, thread.loop_thread->get_loop()), thread.backend.get()});
+  }
+  return create_threaded_backend(std::move(links), assignment_);
 }
 
-std::optional<Duration> BackThread::read_busy_duration(Duration timeout) const {
+std::optional<Duration> BackThreads::read_busy_duration(std::size_t thread_index,
+                                                        Duration timeout) const {
   const auto promise = std::make_shared<std::promise<Duration>>();
   std::future<Duration> duration = promise->get_future();
-  UringEventLoop& loop = thread_->get_loop();
+  UringEventLoop& loop = threads_[thread_index].loop_thread->get_loop();
   loop.post(
       [&loop, promise] { promise->set_value(loop.get_reactor()->get_statistics().busy_duration); });
   return duration.wait_for(timeout) == std::future_status::ready ? std::optional(duration.get())
