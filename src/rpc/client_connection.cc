@@ -29,16 +29,6 @@ constexpr std::uint64_t kIgnoredCallId = 0;
 constexpr std::size_t kMaxUnsentBytes = 4 * kMiB;
 constexpr std::size_t kMaxCallCount = 262144;
 
-class FrameCall final : public Call {
- public:
-  Future<Result<Frame>> get_future() { return response_.get_future(); }
-
- private:
-  void handle_result(Result<Frame> result) override { response_.set_value(std::move(result)); }
-
-  Promise<Result<Frame>> response_;
-};
-
 }  // namespace
 
 Call::~Call() {
@@ -49,6 +39,14 @@ Call::~Call() {
 
 TimePoint Call::get_progress_time() const {
   return connection_ != nullptr ? connection_->last_success_time_ : TimePoint::min();
+}
+
+bool Call::probe_peer() {
+  if (connection_ == nullptr || connection_->stream_ == nullptr) {
+    return false;
+  }
+  connection_->request_probe();
+  return true;
 }
 
 ClientConnection::ClientConnection(EventLoop& loop, Network& network, Endpoint endpoint,
@@ -77,8 +75,7 @@ Future<Result<Frame>> ClientConnection::call_method(std::uint32_t method_id,
 
   co_await wait_for_any(response, timer);
   // Without a response the connection still exists, because its destructor completes every one.
-  while (!response.is_ready() && waits_while_peer_answers && stream_ != nullptr) {
-    request_probe();
+  while (waits_while_peer_answers && call.probe_peer()) {
     timer = loop_.sleep_for(timeout);
     co_await wait_for_any(response, timer);
   }

@@ -29,6 +29,9 @@ class Call : public boost::intrusive::set_base_hook<> {
   // payload. Other calls may need neither the link nor a device. TimePoint::min() if this call has
   // ended.
   TimePoint get_progress_time() const;
+  // For a late call: ClientConnection::request_probe(). Returns false if the call has ended, or
+  // still waits for a connection.
+  bool probe_peer();
 
  protected:
   ~Call();
@@ -61,6 +64,17 @@ class StatusCall final : public Call {
   void handle_result(Result<Frame> result) override { status_.set_value(result.get_status()); }
 
   Promise<Status> status_;
+};
+
+// A call whose caller parses the response.
+class FrameCall final : public Call {
+ public:
+  Future<Result<Frame>> get_future() { return response_.get_future(); }
+
+ private:
+  void handle_result(Result<Frame> result) override { response_.set_value(std::move(result)); }
+
+  Promise<Result<Frame>> response_;
 };
 
 // One channel of an RpcClient to one endpoint: its outstanding calls and its successive streams.
