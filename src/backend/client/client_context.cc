@@ -1,6 +1,28 @@
 #include "backend/client/client_context.h"
 
 namespace twinblk::stripe {
+namespace {
+
+Future<> notify_after_delay(EventLoop& loop, Duration delay, Condition& condition) {
+  co_await loop.sleep_for(delay);
+  condition.notify_all();
+}
+
+}  // namespace
+
+bool StripeClientContext::may_have_congestion(TimePoint now) const {
+  // Outlasts the signals in qos::CongestionTable, which gives an unknown shard the path's price.
+  constexpr Duration kSignalLifetime = std::chrono::seconds(2);
+  return now < congestion_time + kSignalLifetime ||
+         congestion.get_congestion(UINT32_MAX, now).price > 0;
+}
+
+Future<> StripeClientContext::wait_for_read_tick() {
+  if (!read_tick_timer.is_pending()) {
+    read_tick_timer = notify_after_delay(loop, kReadTickInterval, read_tick);
+  }
+  return read_tick.wait();
+}
 
 // The median, because no write waits for its slowest drive.
 std::uint32_t StripeClientContext::get_slice_page_count(const UnitGroup& group) {

@@ -10,6 +10,7 @@
 #include "backend/client/store_pacer.h"
 #include "backend/client/unit_group.h"
 #include "base/task_set.h"
+#include "proto/stripe_unit.pb.h"
 #include "qos/congestion_table.h"
 
 namespace twinblk::stripe {
@@ -20,6 +21,9 @@ inline constexpr std::uint64_t kMaxStragglerBytes = 128 * kMiB;
 inline constexpr std::uint64_t kMaxDriveStragglerBytes = 16 * kMiB;
 // The paid I/Os of hedges that a client may start at once although the drives may only be busy.
 inline constexpr double kMaxHedgeCredit = 32;
+
+// A read that takes less than this usually needs no timer. It is below every hedge delay.
+inline constexpr Duration kReadTickInterval = std::chrono::milliseconds(10);
 
 // Estimates a median, which a few slow drives do not move.
 class MedianLatency {
@@ -44,12 +48,17 @@ struct StripeClientContext {
   }
 
   template <typename Response>
-  void record_load(DriveHistory& history, const Response& response) {
+  void record_load(DriveHistory& history, const Response& response, TimePoint now) {
     history.slice_cost = response.slice_cost();
-    history.congestion_time = response.price() > 0 ? loop.get_time() : history.congestion_time;
-    congestion.record_signal(history.congestion_index, qos::Congestion::decode(response),
-                             loop.get_time());
+    if (response.price() > 0) {
+      history.congestion_time = congestion_time = now;
+    }
+    congestion.record_signal(history.congestion_index, qos::Congestion::decode(response), now);
   }
+  // False only if get_congestion() has no price for any drive, and none had one for a second.
+  bool may_have_congestion(TimePoint now) const;
+  // Completes within kReadTickInterval. All waiters share one timer.
+  Future<> wait_for_read_tick();
   // The most pages that one transfer of destage or maintenance should have for each member.
   std::uint32_t get_slice_page_count(const UnitGroup& group);
 
@@ -58,6 +67,7 @@ struct StripeClientContext {
   GroupDirectory& groups;
   DriveMonitor drives;
   qos::CongestionTable congestion{loop};
+  TimePoint congestion_time = TimePoint::min();     // The latest of all drives.
   std::unique_ptr<SliceScheduler> slice_scheduler;  // May be null.
 
   Semaphore writing_bytes{kMaxWritingBytes};
@@ -71,6 +81,9 @@ struct StripeClientContext {
   MedianLatency guest_read_latency;
   MedianLatency background_read_latency;
   std::set<std::pair<DriveId, StripeId>> verifying_units;
+  proto::ReadUnitRequest read_request;  // Each call reuses its allocations.
+  Condition read_tick;
+  Future<> read_tick_timer;
 
   std::map<VolumeId, std::weak_ptr<StorePacer>> payers;
 

@@ -1,9 +1,8 @@
 #include "backend/client/piece_reader.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <bit>
 
+#include "backend/client/unit_read.h"
 #include "backend/client/unit_requests.h"
 #include "base/probe.h"
 
@@ -23,6 +22,8 @@ constexpr Duration kMinRetryDelay = 25ms;
 constexpr Duration kMaxRetryDelay = 500ms;
 constexpr Duration kGroupRefreshTimeout = 2s;
 
+static_assert(kReadTickInterval < kMinGuestHedgeDelay);
+
 class PieceRead {
  public:
   PieceRead(StoreContext& store, const StripeId& stripe_id, const UnitGroup& group,
@@ -40,8 +41,17 @@ class PieceRead {
         decoder_(group.code, piece) {
     set_members(group);
   }
+  PieceRead(const PieceRead&) = delete;
+  PieceRead& operator=(const PieceRead&) = delete;
+  ~PieceRead();
 
-  Future<Result<Buffer>> read_rows();
+  Future<qos::VolumePacer::Turn> acquire_turn();
+  // Call it with the turn. The result completes at the first response.
+  Future<> start_read();
+  bool is_complete() const { return decoder_.is_complete(); }
+  // Hedges and repeats calls until is_complete() or the piece is lost.
+  Future<Status> wait_for_rows();
+  Buffer take_rows();
 
  private:
   enum class State : std::uint8_t {
@@ -57,7 +67,7 @@ class PieceRead {
     UnitLocation location;
     State state = State::kIdle;
     TimePoint start_time;
-    Future<> call;
+    std::unique_ptr<UnitRead> call;
 
     bool is_pending() const { return state == State::kPending || state == State::kLate; }
   };
@@ -68,7 +78,7 @@ class PieceRead {
   bool is_avoided(const Source& source) const {
     const DriveId id = source.location.drive_id;
     return client_.drives.is_suspect(id) ||
-           client_.loop.get_time() < client_.drives.get_history(id).read_avoidance_deadline;
+           now_ < client_.drives.get_history(id).read_avoidance_deadline;
   }
   double get_queue_factor(const Source& source) const {
     const double count =
@@ -77,13 +87,17 @@ class PieceRead {
   }
   // For how long the source's drive has answered no read while this one waits.
   Duration get_silence(const Source& source) const {
-    return client_.loop.get_time() -
-           std::max(source.start_time,
-                    client_.drives.get_history(source.location.drive_id).read_response_time);
+    return now_ - std::max(source.start_time,
+                           client_.drives.get_history(source.location.drive_id).read_response_time);
   }
   bool is_group_congested() const { return 2 * count_congested_sources() > std::ssize(sources_); }
   MedianLatency& get_median_latency() const {
     return is_guest_read_ ? client_.guest_read_latency : client_.background_read_latency;
+  }
+  void update_time() { now_ = client_.loop.get_time(); }
+  qos::Congestion get_congestion(const Source& source) const {
+    return client_.congestion.get_congestion(
+        client_.drives.get_history(source.location.drive_id).congestion_index, now_);
   }
   void set_members(const UnitGroup& group);
   // Returns true if the group had changed.
@@ -95,7 +109,7 @@ class PieceRead {
   // Starts the fewest calls that can complete the piece. Returns false if too few are possible.
   bool start_calls();
   void start_call(Source& source);
-  Future<> read_source(std::size_t source_index, qos::RequestTag tag);
+  void receive_response(Source& source, const UnitRead::Response& response);
   void record_error(Source& source, const Status& error);
   Duration compute_hedge_delay() const;
   bool has_queued_call() const;
@@ -121,10 +135,14 @@ class PieceRead {
   bool is_guest_read_;
   std::uint64_t cost_;  // Of each call, in paid I/Os.
   std::uint64_t window_cost_ = 0;
+  bool is_started_ = false;
+  bool has_timeouts_ = false;  // Each call has one.
   bool prefers_decoding_ = false;
   double hedge_cost_ = 0;  // Returned to the client if the drive was really late.
   int hedge_count_ = 0;
   TimePoint hedge_time_;
+  TimePoint
+      now_;  // update_time() sets it after each suspension, which saves most reads of the clock.
   PieceDecoder decoder_;
   Promise<void> progress_;
   absl::InlinedVector<Source, kMaxDataCount + kMaxParityCount + 1> sources_;
@@ -149,11 +167,13 @@ bool PieceRead::reload_members() {
 }
 
 std::ptrdiff_t PieceRead::count_congested_sources() const {
+  if (!client_.may_have_congestion(now_)) {
+    return 0;
+  }
   return std::ranges::count_if(sources_, [this](const Source& source) {
-    return client_.get_congestion(source.location.drive_id).price > 0 ||
-           client_.loop.get_time() <
-               client_.drives.get_history(source.location.drive_id).congestion_time +
-                   kMaxQueuedSilence;
+    const DriveHistory& history = client_.drives.get_history(source.location.drive_id);
+    return now_ < history.congestion_time + kMaxQueuedSilence ||
+           client_.congestion.get_congestion(history.congestion_index, now_).price > 0;
   });
 }
 
@@ -161,8 +181,8 @@ std::ptrdiff_t PieceRead::count_congested_sources() const {
 // choosing the lowest price would move all reads of all hosts at once.
 double PieceRead::draw_rank(const Source& source) const {
   constexpr double kMinWeight = 0.03;  // Bounds the loop gain at high prices.
-  const qos::Congestion congestion = client_.get_congestion(source.location.drive_id);
-  const double neutral_price = pacer_.get_neutral_price(client_.loop.get_time());
+  const qos::Congestion congestion = get_congestion(source);
+  const double neutral_price = pacer_.get_neutral_price(now_);
   const double weight = (kMinWeight + neutral_price / (neutral_price + congestion.price)) /
                         congestion.reservation_divisor;
   return -std::log(static_cast<double>(client_.loop.generate_random() | 1) * 0x1p-64) / weight;
@@ -170,7 +190,7 @@ double PieceRead::draw_rank(const Source& source) const {
 
 // A block has only one drive, so a congested one sheds reads to the idle drives of its group.
 bool PieceRead::choose_decoding() const {
-  const double price = client_.get_congestion(sources_[piece_.unit_index].location.drive_id).price;
+  const double price = get_congestion(sources_[piece_.unit_index]).price;
   if (code_.data_count == 1 || price == 0) {
     return false;
   }
@@ -178,11 +198,10 @@ bool PieceRead::choose_decoding() const {
   for (const Source& source : sources_) {
     if (!is_direct(source)) {
       const DriveId id = source.location.drive_id;
-      const double source_price = client_.get_congestion(id).price;
+      const double source_price = get_congestion(source).price;
       const bool is_known =
           !is_avoided(source) &&
-          client_.loop.get_time() <
-              client_.drives.get_history(id).read_response_time + kMaxQueuedSilence;
+          now_ < client_.drives.get_history(id).read_response_time + kMaxQueuedSilence;
       // The prices of busy drives differ too much by chance to justify more work.
       other_price += !is_known          ? price
                      : source_price > 0 ? std::max(source_price, price / code_.data_count)
@@ -190,17 +209,22 @@ bool PieceRead::choose_decoding() const {
     }
   }
   const double decoding_price =
-      code_.data_count * (pacer_.get_neutral_price(client_.loop.get_time()) +
-                          other_price / static_cast<double>(sources_.size() - 1));
+      code_.data_count *
+      (pacer_.get_neutral_price(now_) + other_price / static_cast<double>(sources_.size() - 1));
   return static_cast<double>(client_.loop.generate_random()) * 0x1p-64 * price > decoding_price;
 }
 
 // An outgoing member has the older units, and its replacement the newer ones, so either may miss.
 PieceRead::Source* PieceRead::find_idle_source(bool needs_direct, UnitMask excluded_units) {
+  const bool has_choice = !needs_direct || code_.data_count == 1;
+  // Without an outgoing member there is nothing to rank.
+  if (!has_choice && sources_.size() == code_.get_unit_count()) {
+    Source& direct = sources_[piece_.unit_index];
+    return direct.state == State::kIdle ? &direct : nullptr;
+  }
   Source* best = nullptr;
   std::tuple<bool, double, std::size_t> best_rank;
   const std::size_t rotation = stripe_id_.counter + piece_.ranges.front().first_row;
-  const bool has_choice = !needs_direct || code_.data_count == 1;
   const bool is_congested = has_choice && count_congested_sources() > 0;
   for (std::size_t index = 0; index < sources_.size(); ++index) {
     Source& source = sources_[index];
@@ -266,56 +290,55 @@ bool PieceRead::start_calls() {
 
 // Every call is charged, so a degraded read costs its own volume and no other (B12).
 void PieceRead::start_call(Source& source) {
-  const TimePoint now = client_.loop.get_time();
-  const qos::RequestTag tag =
-      store_.pacing->charge_read(traffic_, cost_, client_.get_congestion(source.location.drive_id));
-  hedge_time_ = now + compute_hedge_delay();
-  source.state = State::kPending;
-  source.start_time = now;
-  source.call = read_source(static_cast<std::size_t>(&source - sources_.data()), tag);
-}
-
-Future<> PieceRead::read_source(std::size_t source_index, qos::RequestTag tag) {
-  Source& source = sources_[source_index];
   DriveHistory& history = client_.drives.get_history(source.location.drive_id);
-  const TimePoint start_time = client_.loop.get_time();
-  const auto cost = static_cast<double>(cost_);
-  auto request = make_unit_request<proto::ReadUnitRequest>(stripe_id_, source.location);
+  const qos::RequestTag tag = store_.pacing->charge_read(
+      traffic_, cost_, client_.congestion.get_congestion(history.congestion_index, now_));
+  hedge_time_ = now_ + compute_hedge_delay();
+  source.state = State::kPending;
+  source.start_time = now_;
+  proto::ReadUnitRequest& request = client_.read_request;
+  set_unit_fields(stripe_id_, source.location, request);
+  request.clear_first_pages();
+  request.clear_page_counts();
   for (const ReadPiece::RowRange& range : piece_.ranges) {
     request.add_first_pages(range.first_row);
     request.add_page_counts(range.row_count);
   }
-  client_.congestion.complete_tag(history.congestion_index, cost, tag, start_time).encode(request);
-  auto call = call_drive<proto::ReadUnitResponse>(
-      client_.rpc_client, client_.groups, request,
-      make_queued_call_options(is_guest_read_ ? Channel::kControl : Channel::kStreaming));
-  ++history.outstanding_read_count;
-  const absl::Cleanup end_call = [&history] { --history.outstanding_read_count; };
-  if (call.is_ready()) {
-    co_await client_.loop.yield();  // start_calls() expects no result.
+  client_.congestion.complete_tag(history.congestion_index, static_cast<double>(cost_), tag, now_)
+      .encode(request);
+  source.call = std::make_unique<UnitRead>(
+      client_, history, request, is_guest_read_ ? Channel::kControl : Channel::kStreaming, now_,
+      [this, &source](const UnitRead::Response& response) { receive_response(source, response); });
+  if (has_timeouts_) {
+    source.call->start_timeout(client_.loop);
   }
-  const Result<Message<proto::ReadUnitResponse>> response = co_await call;
+}
+
+void PieceRead::receive_response(Source& source, const UnitRead::Response& response) {
   progress_.set_value();
   if (!response.is_ok()) {
     record_error(source, response.get_status());
-    co_return;
+    return;
   }
-  const TimePoint now = client_.loop.get_time();
-  history.read_response_time = now;
-  history.read_latency = now - start_time;
+  DriveHistory& history = client_.drives.get_history(source.location.drive_id);
+  const auto cost = static_cast<double>(cost_);
+  const TimePoint start_time = source.start_time;
+  update_time();
+  history.read_response_time = now_;
+  history.read_latency = now_ - start_time;
   client_.hedge_credit =
       std::min(client_.hedge_credit + kHedgeCreditPerRead * cost, kMaxHedgeCredit);
-  get_median_latency().record_sample(now - start_time);
+  get_median_latency().record_sample(now_ - start_time);
   client_.drives.record_success(source.location.drive_id);
   if (source.state == State::kPending) {
     history.read_backoff.reset_delay();
   }
-  client_.record_load(history, response->body);
+  client_.record_load(history, response->body, now_);
   if (is_guest_read_) {
     client_.congestion.record_response(
         {history.congestion_index, qos::Congestion::decode(response->body), qos::Traffic::kRead,
-         cost, now - start_time},
-        pacer_, now);
+         cost, now_ - start_time},
+        pacer_, now_);
   }
   const bool is_whole = get_total_size(response->payload) == piece_.row_count * kBlockSize;
   source.state = is_whole ? State::kReceived : State::kDamaged;
@@ -441,17 +464,16 @@ void PieceRead::report_missing_unit() {
 }
 
 void PieceRead::report_outcome() {
-  const TimePoint now = client_.loop.get_time();
   for (const Source& source : sources_) {
     if (source.state != State::kLate || !decoder_.is_complete()) {
       continue;
     }
     COUNT_PROBE("stripe.hedged_read_won");
     DriveHistory& history = client_.drives.get_history(source.location.drive_id);
-    if (now >= history.read_avoidance_deadline &&
+    if (now_ >= history.read_avoidance_deadline &&
         (!is_group_congested() || get_silence(source) >= compute_hedge_delay())) {
       client_.hedge_credit += std::exchange(hedge_cost_, 0);
-      history.read_avoidance_deadline = now + history.read_backoff.take_delay();
+      history.read_avoidance_deadline = now_ + history.read_backoff.take_delay();
     }
   }
   for (const UnitLocation& location : decoder_.list_suspects()) {
@@ -475,26 +497,45 @@ Status PieceRead::make_loss_error() const {
                     to_integer(group_id_));
 }
 
-Future<Result<Buffer>> PieceRead::read_rows() {
-  {
-    const qos::VolumePacer::Turn turn = co_await store_.pacing->acquire_read_turn(
-        traffic_, cost_, client_.get_congestion(sources_[piece_.unit_index].location.drive_id));
-    window_cost_ = cost_ * StorePacer::get_window_weight(traffic_);
-    pacer_.occupy_read_window(window_cost_);
-    pacer_.start_read();
-    prefers_decoding_ = choose_decoding();
-    start_calls();
-  }
-  const absl::Cleanup end_read = [this] {
+PieceRead::~PieceRead() {
+  if (is_started_) {
     release_window();
     pacer_.finish_read();
-  };
+  }
+}
+
+Future<qos::VolumePacer::Turn> PieceRead::acquire_turn() {
+  update_time();
+  return store_.pacing->acquire_read_turn(traffic_, cost_,
+                                          get_congestion(sources_[piece_.unit_index]));
+}
+
+Future<> PieceRead::start_read() {
+  update_time();
+  is_started_ = true;
+  window_cost_ = cost_ * StorePacer::get_window_weight(traffic_);
+  pacer_.occupy_read_window(window_cost_);
+  pacer_.start_read();
+  prefers_decoding_ = choose_decoding();
+  start_calls();
+  return progress_.get_future();
+}
+
+Future<Status> PieceRead::wait_for_rows() {
+  has_timeouts_ = true;
+  for (const Source& source : sources_) {
+    if (source.call) {
+      source.call->start_timeout(client_.loop);
+    }
+  }
+  update_time();
   Backoff backoff(kMinRetryDelay, kMaxRetryDelay);
   TimePoint retry_time = TimePoint::max();
   while (!decoder_.is_complete()) {
     if (is_unrecoverable()) {
       report_missing_unit();
       const bool has_changed = co_await refresh_members();
+      update_time();
       if (!has_changed && !decoder_.is_complete()) {
         report_outcome();
         co_return make_loss_error();
@@ -507,20 +548,20 @@ Future<Result<Buffer>> PieceRead::read_rows() {
       if (!has_queued_call()) {
         release_window();
       }
-      retry_time = client_.loop.get_time() + backoff.take_delay();
+      retry_time = now_ + backoff.take_delay();
     }
     Future<> progress = progress_.get_future();
     Future<> timer = client_.loop.sleep_until(std::min(hedge_time_, retry_time));
     co_await wait_for_any(progress, timer);
+    update_time();
     if (progress.is_ready()) {
       continue;
     }
-    const TimePoint now = client_.loop.get_time();
-    const bool is_hedge = now >= hedge_time_ && admit_hedge();
-    if (now >= hedge_time_) {
-      hedge_time_ = is_hedge ? TimePoint::max() : now + compute_hedge_delay();
+    const bool is_hedge = now_ >= hedge_time_ && admit_hedge();
+    if (now_ >= hedge_time_) {
+      hedge_time_ = is_hedge ? TimePoint::max() : now_ + compute_hedge_delay();
     }
-    const bool is_retry = now >= retry_time;
+    const bool is_retry = now_ >= retry_time;
     for (Source& source : sources_) {
       if (is_hedge && source.state == State::kPending) {
         source.state = State::kLate;
@@ -537,9 +578,13 @@ Future<Result<Buffer>> PieceRead::read_rows() {
       reload_members();
     }
   }
+  co_return Status();
+}
+
+Buffer PieceRead::take_rows() {
   report_outcome();
   ++store_.completed_read_count;
-  co_return decoder_.take_rows();
+  return decoder_.take_rows();
 }
 
 }  // namespace
@@ -547,7 +592,18 @@ Future<Result<Buffer>> PieceRead::read_rows() {
 Future<Result<Buffer>> read_piece(StoreContext& store, const StripeId& stripe_id,
                                   const UnitGroup& group, const ReadPiece& piece, Traffic traffic) {
   PieceRead read(store, stripe_id, group, piece, traffic);
-  co_return co_await read.read_rows();
+  Future<> response;
+  {
+    const qos::VolumePacer::Turn turn = co_await read.acquire_turn();
+    response = read.start_read();
+  }
+  Future<> tick = store.client.wait_for_read_tick();
+  co_await wait_for_any(response, tick);
+  if (!read.is_complete()) {
+    const Status status = co_await read.wait_for_rows();
+    CO_RETURN_IF_ERROR(status);
+  }
+  co_return read.take_rows();
 }
 
 }  // namespace twinblk::stripe

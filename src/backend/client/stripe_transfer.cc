@@ -173,7 +173,7 @@ void StripeTransfer::record_response(const UnitLocation& member,
   history.write_latency = latency;
   history.available_bytes = response.available_bytes();
   client_.groups.record_available_bytes(member.drive_id, response.available_bytes());
-  client_.record_load(history, response);
+  client_.record_load(history, response, now);
   if (traffic_ != Traffic::kBackground && answered_row_count_ < row_count_) {
     client_.congestion.record_response(
         {history.congestion_index, qos::Congestion::decode(response), qos::Traffic::kWrite,

@@ -13,9 +13,11 @@ namespace twinblk::stripe {
 // While no drive answers, a request calls GroupDirectory::check_connectivity() at this interval.
 inline constexpr Duration kConnectivityCheckInterval = std::chrono::milliseconds(250);
 
+inline constexpr Duration kQueuedCallTimeout = std::chrono::seconds(2);
+
 // For a request that may wait in a queue: it fails only if its server is silent (I28).
 constexpr CallOptions make_queued_call_options(Channel channel) {
-  return {.timeout = std::chrono::seconds(2), .channel = channel, .waits_while_peer_answers = true};
+  return {.timeout = kQueuedCallTimeout, .channel = channel, .waits_while_peer_answers = true};
 }
 
 // Fails with kUnavailable for a drive that has left the directory.
@@ -33,14 +35,19 @@ Future<Result<Message<Response>>> call_drive(RpcClient& rpc_client, const GroupD
   return rpc_client.call<Response>(*endpoint, request, options, payload);
 }
 
-// Fills the fields that name one unit.
+// Sets the fields that name one unit.
 template <typename Request>
-Request make_unit_request(const StripeId& stripe_id, const UnitLocation& location) {
-  Request request;
+void set_unit_fields(const StripeId& stripe_id, const UnitLocation& location, Request& request) {
   request.set_volume_id(to_integer(stripe_id.volume_id));
   request.set_drive_id(to_integer(location.drive_id));
   encode_stripe_id(stripe_id, *request.mutable_stripe_id());
   request.set_unit_index(location.unit_index);
+}
+
+template <typename Request>
+Request make_unit_request(const StripeId& stripe_id, const UnitLocation& location) {
+  Request request;
+  set_unit_fields(stripe_id, location, request);
   return request;
 }
 

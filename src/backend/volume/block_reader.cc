@@ -37,6 +37,10 @@ class ReadGuard {
   std::map<std::uint64_t, std::uint32_t>::iterator count_;
 };
 
+bool is_valid_range(BlockRange range) {
+  return range.first <= kAllBlocks.count && range.count <= kAllBlocks.count - range.first;
+}
+
 // In order of precedence.
 std::array<const Overlay*, 5> list_overlays(const VolumeContext& context) {
   return {&context.staged, &context.sealed, &context.committed, &context.frozen,
@@ -75,13 +79,15 @@ void append_range(std::vector<BlockRange>& ranges, BlockRange range) {
 // The extents of a read. Those at `extent_indexes` await the bytes of `requests`.
 struct ReadPlan {
   std::vector<Extent> extents;
-  std::vector<std::size_t> extent_indexes;
+  absl::InlinedVector<std::size_t, 4> extent_indexes;
   std::vector<RunRequest> requests;
 };
 
 ReadPlan plan_read(const VolumeContext& context, BlockRange range,
                    const std::vector<MapEntry>& entries) {
   ReadPlan plan;
+  plan.extents.reserve(entries.size());
+  plan.requests.reserve(entries.size());
   MapEntry previous{narrow_to_32_bits(range.first), 0};
   const auto add_hole = [&](std::uint64_t end) {
     if (end > previous.get_end()) {
@@ -124,7 +130,7 @@ Status describe_read_error(VolumeId volume_id, BlockRange range, const Status& s
 }
 
 Future<Status> BlockReader::prepare_lookup(BlockRange range) {
-  if (range.first > kAllBlocks.count || range.count > kAllBlocks.count - range.first) {
+  if (!is_valid_range(range)) {
     co_return make_error(ErrorCode::kInvalidArgument, "block={} count={} exceeds the volume",
                          range.first, range.count);
   }
@@ -194,7 +200,9 @@ BlockReader::Lookup BlockReader::plan_lookup(BlockRange range,
   for (const Overlay* overlay : list_overlays(context_)) {
     overlay->append_entries(range, lookup.entries);
   }
-  lookup.entries = list_visible_entries(lookup.entries, generations);
+  if (!lookup.entries.empty()) {
+    lookup.entries = list_visible_entries(lookup.entries, generations);
+  }
   const MapTree& tree = *context_.tree;
   const std::uint64_t highest = generations.back().get_end() - 1;
   for (std::size_t leaf = tree.find_leaf(range.first);
@@ -257,7 +265,7 @@ BlockReader::Lookup BlockReader::plan_scan(BlockRange remainder,
 }
 
 Future<Result<std::vector<MapEntry>>> BlockReader::load_entries(Lookup lookup, StripeStore& store) {
-  std::vector<std::pair<BlockRange, Future<Result<Buffer>>>> leaves;
+  absl::InlinedVector<std::pair<BlockRange, Future<Result<Buffer>>>, 1> leaves;
   leaves.reserve(lookup.page_indexes.size());
   for (const std::size_t index : lookup.page_indexes) {
     leaves.emplace_back(context_.tree->get_leaf_range(index).intersect(lookup.range),
@@ -268,16 +276,22 @@ Future<Result<std::vector<MapEntry>>> BlockReader::load_entries(Lookup lookup, S
     if (!page.is_ok()) {
       co_return describe_read_error(context_.options.volume_id, leaf.first, page.get_status());
     }
-    const Result<std::vector<MapEntry>> entries = decode_leaf(page->get_bytes(), leaf.first);
+    Result<std::vector<MapEntry>> entries = decode_leaf(page->get_bytes(), leaf.first);
     CO_RETURN_IF_ERROR(entries);
-    lookup.entries.insert(lookup.entries.end(), entries->begin(), entries->end());
+    if (lookup.entries.empty()) {
+      lookup.entries = *std::move(entries);
+    } else {
+      lookup.entries.insert(lookup.entries.end(), entries->begin(), entries->end());
+    }
   }
   co_return std::move(lookup.entries);
 }
 
 Future<Result<std::vector<Extent>>> BlockReader::read_blocks(BlockRange range, ReadSource source) {
-  const Status status = co_await prepare_read(range, source);
-  CO_RETURN_IF_ERROR(status);
+  if (!context_.tree || !is_valid_range(range) || source.generations->empty()) {
+    const Status status = co_await prepare_read(range, source);
+    CO_RETURN_IF_ERROR(status);
+  }
   const ReadGuard guard(context_);
   // A revert replaces the volume's generations.
   const std::shared_ptr<const GenerationSet> generations = source.generations;

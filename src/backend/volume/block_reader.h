@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <vector>
 
@@ -42,7 +43,7 @@ class BlockReader {
   struct Lookup {
     BlockRange range;
     std::vector<MapEntry> entries;
-    std::vector<std::size_t> page_indexes;
+    absl::InlinedVector<std::size_t, 2> page_indexes;
   };
 
   Future<Status> prepare_read(BlockRange range, ReadSource source);

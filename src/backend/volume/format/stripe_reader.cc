@@ -1,5 +1,7 @@
 #include "backend/volume/format/stripe_reader.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <tuple>
 
@@ -69,7 +71,8 @@ Future<RunResults> read_runs(StripeStore& store, std::vector<RunRequest> request
                              Future<> timeout) {
   static const Status timeout_error(ErrorCode::kTimeout, "a read of stripe pages timed out");
   RunResults results(requests.size(), Buffer());
-  std::vector<std::size_t> order;
+  absl::InlinedVector<std::size_t, 4> order;
+  order.reserve(requests.size());
   for (std::size_t index = 0; index < requests.size(); ++index) {
     const auto& [stripe, run] = requests[index];
     if (get_end_page(run) <= stripe.page_count) {
@@ -86,7 +89,7 @@ Future<RunResults> read_runs(StripeStore& store, std::vector<RunRequest> request
   if (!std::ranges::is_sorted(order, {}, get_position)) {
     std::ranges::sort(order, {}, get_position);
   }
-  std::vector<Future<>> reads;
+  absl::InlinedVector<Future<>, 2> reads;
   for (std::size_t first = 0, end = 1; first < order.size(); first = end++) {
     while (end < order.size() && requests[order[end]].stripe == requests[order[first]].stripe &&
            requests[order[end]].run.first_page >= get_end_page(requests[order[end - 1]].run)) {

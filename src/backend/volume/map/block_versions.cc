@@ -77,6 +77,7 @@ const MapEntry* find_visible_version(Versions versions, const GenerationSet& gen
 std::vector<MapEntry> list_visible_entries(std::span<const MapEntry> entries,
                                            const GenerationSet& generations) {
   std::vector<MapEntry> visible;
+  visible.reserve(entries.size());
   visit_segments(entries, [&](BlockRange segment, Versions versions) {
     if (const MapEntry* entry = find_visible_version(versions, generations)) {
       visible.push_back(entry->clip_to_range(segment));

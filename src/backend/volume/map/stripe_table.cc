@@ -17,6 +17,7 @@ void StripeTable::add_stripe(const StripeDescriptor& descriptor, const PageBitma
   std::unique_ptr<LiveStripe>& stripe = stripes_[descriptor.ordinal];
   CHECK(stripe == nullptr, "ordinal={} is in use", descriptor.ordinal);
   stripe = std::make_unique<LiveStripe>(LiveStripe{descriptor, record_number});
+  stripe_index_[descriptor.ordinal] = stripe.get();
   set_live_pages(*stripe, live_pages);
   const std::uint32_t page_count = descriptor.stored.pointer.page_count;
   totals_.page_count += page_count;
@@ -32,6 +33,7 @@ void StripeTable::add_stripe(const StripeDescriptor& descriptor, const PageBitma
 StripeDescriptor StripeTable::remove_stripe(Ordinal ordinal) {
   const auto node = stripes_.extract(ordinal);
   CHECK(!node.empty(), "ordinal={} is not live", ordinal);
+  stripe_index_.erase(ordinal);
   const StripeDescriptor descriptor = node.mapped()->descriptor;
   totals_.live_page_count -= node.mapped()->live_page_count;
   totals_.page_count -= descriptor.stored.pointer.page_count;
@@ -47,13 +49,13 @@ StripeDescriptor StripeTable::remove_stripe(Ordinal ordinal) {
 }
 
 LiveStripe* StripeTable::find_stripe(Ordinal ordinal) {
-  const auto found = stripes_.find(ordinal);
-  return found == stripes_.end() ? nullptr : found->second.get();
+  const auto found = stripe_index_.find(ordinal);
+  return found == stripe_index_.end() ? nullptr : found->second;
 }
 
 RunRequest StripeTable::create_request(Location location, std::uint32_t checksum) const {
   RunRequest request{.run = {get_page(location), {checksum}}};
-  if (const auto live = stripes_.find(get_ordinal(location)); live != stripes_.end()) {
+  if (const auto live = stripe_index_.find(get_ordinal(location)); live != stripe_index_.end()) {
     request.stripe = live->second->descriptor.stored.pointer;
   } else if (const auto other = pointers_.find(get_ordinal(location)); other != pointers_.end()) {
     request.stripe = other->second.first;
@@ -62,7 +64,7 @@ RunRequest StripeTable::create_request(Location location, std::uint32_t checksum
 }
 
 std::uint32_t StripeTable::get_key_id(Ordinal ordinal) const {
-  if (const auto live = stripes_.find(ordinal); live != stripes_.end()) {
+  if (const auto live = stripe_index_.find(ordinal); live != stripe_index_.end()) {
     return live->second->descriptor.key_id;
   }
   const auto other = pointers_.find(ordinal);

@@ -66,7 +66,7 @@ class StripeTable {
 
   const Totals& get_totals() const { return totals_; }
   std::size_t get_stripe_count() const { return stripes_.size(); }
-  std::uint64_t get_memory_bytes() const { return stripes_.size() * (sizeof(LiveStripe) + 32); }
+  std::uint64_t get_memory_bytes() const { return stripes_.size() * (sizeof(LiveStripe) + 64); }
   // Those with less than a quarter of the pages of a full stripe.
   const absl::btree_set<Ordinal>& get_undersized_ordinals() const { return undersized_ordinals_; }
 
@@ -77,6 +77,9 @@ class StripeTable {
 
   std::uint32_t full_page_count_;
   absl::btree_map<Ordinal, std::unique_ptr<LiveStripe>> stripes_;
+  // The same stripes. Each read and each overwritten block looks one up, with half the cache
+  // misses.
+  absl::flat_hash_map<Ordinal, LiveStripe*> stripe_index_;
   absl::flat_hash_map<Ordinal, std::pair<StripePointer, std::uint32_t>> pointers_;  // With key ids.
   absl::btree_set<Ordinal> undersized_ordinals_;
   std::vector<Ordinal> removed_ordinals_;
