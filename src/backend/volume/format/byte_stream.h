@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <boost/endian/conversion.hpp>
 #include <cstddef>
 #include <cstdint>
@@ -16,6 +17,9 @@ namespace twinblk::stripe {
 
 using Bytes = std::vector<std::byte>;
 
+// The values of varints with up to five bytes.
+inline constexpr int kShortVarintBits = 35;
+
 // Appends little-endian integers and LEB128 varints.
 class ByteWriter {
  public:
@@ -29,8 +33,18 @@ class ByteWriter {
     std::memcpy(reserve_bytes(sizeof(value)), &value, sizeof(value));
     size_ += sizeof(value);
   }
-  void write_varint(std::uint64_t value) {
+  [[gnu::always_inline]] void write_varint(std::uint64_t value) {
     std::byte* const output = reserve_bytes(kMaxVarintSize);
+    if (value >> kShortVarintBits == 0) [[likely]] {
+      // The lengths of a map's varints are unpredictable, so this has no branch on them.
+      const auto size = static_cast<std::uint32_t>(std::bit_width(value | 1) + 6) / 7;
+      const std::uint64_t word = (value & 0x7f) | (value << 1 & 0x7f00) | (value << 2 & 0x7f0000) |
+                                 (value << 3 & 0x7f000000) | (value << 4 & 0x7f00000000) |
+                                 std::uint64_t{0x80808080} >> (40 - 8 * size);
+      boost::endian::store_little_u64(reinterpret_cast<unsigned char*>(output), word);
+      size_ += size;
+      return;
+    }
     std::size_t count = 0;
     for (; value >= 0x80; value >>= 7) {
       output[count++] = static_cast<std::byte>(value | 0x80);
@@ -80,7 +94,7 @@ class ByteReader {
     }
     return boost::endian::little_to_native(value);
   }
-  std::uint64_t read_varint(std::uint64_t max_value = UINT64_MAX) {
+  [[gnu::always_inline]] std::uint64_t read_varint(std::uint64_t max_value = UINT64_MAX) {
     std::uint64_t value = 0;
     for (int shift = 0; shift < 64 && !bytes_.empty(); shift += 7) {
       const auto byte = static_cast<std::uint64_t>(bytes_.front());
@@ -96,8 +110,8 @@ class ByteReader {
   std::uint32_t read_varint32(std::uint32_t max_value) {
     return static_cast<std::uint32_t>(read_varint(max_value));
   }
-  std::uint64_t read_delta(std::uint64_t base) {
-    const std::uint64_t value = read_varint();
+  [[gnu::always_inline]] std::uint64_t read_delta(std::uint64_t base) {
+    const std::uint64_t value = read_varint_of_any_length();
     return base + ((value >> 1) ^ (0 - (value & 1)));
   }
   // The length of a list, which cannot exceed the remaining input.
@@ -142,6 +156,21 @@ class ByteReader {
   }
 
  private:
+  // Like read_varint(), but without a branch on the length of a short varint.
+  [[gnu::always_inline]] std::uint64_t read_varint_of_any_length() {
+    if (bytes_.size() >= sizeof(std::uint64_t)) [[likely]] {
+      std::uint64_t word =
+          boost::endian::load_little_u64(reinterpret_cast<const unsigned char*>(bytes_.data()));
+      if (const std::uint64_t end_bits = ~word & 0x8080808080; end_bits != 0) [[likely]] {
+        bytes_ = bytes_.subspan(static_cast<std::size_t>(std::countr_zero(end_bits)) / 8 + 1);
+        word &= end_bits ^ (end_bits - 1);
+        return (word & 0x7f) | (word & 0x7f00) >> 1 | (word & 0x7f0000) >> 2 |
+               (word & 0x7f000000) >> 3 | (word & 0x7f00000000) >> 4;
+      }
+    }
+    return read_varint();
+  }
+
   std::span<const std::byte> bytes_;
   bool is_valid_ = true;
   bool is_unsupported_ = false;

@@ -44,7 +44,8 @@ ByteReader open_page(std::span<const std::byte> page, PageType type) {
   return reader;
 }
 
-std::vector<MapEntry> read_runs(ByteReader& reader, BlockRange filter, bool is_sorted) {
+std::vector<MapEntry> read_runs(ByteReader& input, BlockRange filter, bool is_sorted) {
+  ByteReader reader = input;  // A local copy stays in registers.
   std::vector<MapEntry> entries;
   entries.reserve(
       std::min<std::uint64_t>(filter.count, reader.get_remaining_size() / sizeof(std::uint32_t)));
@@ -87,14 +88,18 @@ std::vector<MapEntry> read_runs(ByteReader& reader, BlockRange filter, bool is_s
     next_location = to_integer(first) + run.count;
     reader.require_condition(is_valid_page_location(first) &&
                              get_page(first) + run.count <= kMaxDataPageCount);
-    ByteReader checksums(reader.read_bytes(run.count * sizeof(std::uint32_t)));
-    checksums.read_bytes((part.first - run.first) * sizeof(std::uint32_t));
+    const std::span<const std::byte> checksums =
+        reader.read_bytes(run.count * sizeof(std::uint32_t));
     for (std::uint64_t block = part.first; block < part.get_end() && reader.is_valid(); ++block) {
-      entries.push_back({static_cast<std::uint32_t>(block), 1,
-                         Location{to_integer(first) + block - run.first},
-                         checksums.read_fixed<std::uint32_t>(), generation});
+      MapEntry& entry = entries.emplace_back();
+      entry.first_block = static_cast<std::uint32_t>(block);
+      entry.location = Location{to_integer(first) + block - run.first};
+      entry.checksum = boost::endian::load_little_u32(reinterpret_cast<const unsigned char*>(
+          &checksums[(block - run.first) * sizeof(std::uint32_t)]));
+      entry.generation = generation;
     }
   }
+  input = reader;
   return entries;
 }
 
