@@ -121,6 +121,53 @@ TEST_P(CodeTest, DriveThatHangsStallsNoWriteAndHoldsBoundedMemory) {
             kMaxDriveStragglerBytes + 2 * unit_bytes);
 }
 
+TEST_P(CodeTest, ConfirmationAsksOnlyAsManyWorkingDrivesAsDecodingNeeds) {
+  const WrittenStripe stripe = write_stripe(64);
+  ASSERT_TRUE(simulator_.run_until_ready(store_->confirm_stripe(stripe.pointer)).is_ok());
+  simulator_.run_for(1s);
+  std::uint64_t count = 0;
+  for (const Node& node : nodes_) {
+    count += node.server->confirmation_count;
+  }
+  EXPECT_EQ(count, GetParam().data_count);
+}
+
+TEST_P(CodeTest, SilentDriveDelaysConfirmationByLessThan10Milliseconds) {
+  const WrittenStripe stripe = write_stripe(64);
+  ASSERT_TRUE(simulator_.run_until_ready(store_->confirm_stripe(stripe.pointer)).is_ok());
+  isolate_node(0);
+  Future<Status> confirmation = store_->confirm_stripe(stripe.pointer);
+  ASSERT_TRUE(completes_within(confirmation, 10ms));
+  EXPECT_TRUE(confirmation.get_value().is_ok());
+}
+
+TEST_P(CodeTest, ConfirmationFailsExactlyIfStripeCannotBeDecoded) {
+  const WrittenStripe stripe = write_stripe(64);
+  for (std::uint32_t index = 0; index <= GetParam().parity_count; ++index) {
+    nodes_[index].drive.erase_unit(stripe.pointer.id);
+    EXPECT_EQ(simulator_.run_until_ready(store_->confirm_stripe(stripe.pointer)).get_code(),
+              index < GetParam().parity_count ? ErrorCode::kOk : ErrorCode::kNotFound);
+  }
+}
+
+TEST_P(CodeTest, ReadFromSilentServersClosesTheirConnectionsAndCompletesLater) {
+  const WrittenStripe stripe = write_stripe(64);
+  ASSERT_EQ(read_stripe(stripe), ErrorCode::kOk);
+  const std::uint64_t closed_count = get_probe_counts()["rpc.silent_connection_closed"];
+  for (std::size_t index = 0; index < nodes_.size(); ++index) {
+    isolate_node(index);
+  }
+  Future<Status> read = start_read(stripe, 0, 1);
+  EXPECT_FALSE(completes_within(read, 6s));
+  EXPECT_GE(get_probe_counts()["rpc.silent_connection_closed"],
+            closed_count + GetParam().data_count);
+  for (const Node& node : nodes_) {
+    fabric_.set_isolated(node.name, false);
+  }
+  ASSERT_TRUE(completes_within(read, 10s));
+  EXPECT_TRUE(read.get_value().is_ok());
+}
+
 TEST_P(CodeTest, ReadWaitsWhileUnreachableDrivesMayHoldThePage) {
   const WrittenStripe stripe = write_stripe(64);
   for (std::size_t index = 0; index < GetParam().parity_count; ++index) {

@@ -1,6 +1,8 @@
 #include "backend/client/stripe_confirmation.h"
 
+#include <algorithm>
 #include <bit>
+#include <tuple>
 
 #include "backend/client/unit_requests.h"
 
@@ -10,6 +12,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kGroupRefreshTimeout = 2s;
+// The other members are asked if the first ones have not confirmed the stripe within this time.
+constexpr Duration kHedgeDelay = 5ms;
 
 // The answers of one version of a group. Calls that end after their query keep it alive.
 struct UnitSurvey {
@@ -41,9 +45,28 @@ Future<Status> query_members(StripeClientContext& client, StripeId stripe_id, Un
     return std::cmp_greater_equal(std::popcount(units), group.code.data_count);
   };
   const auto survey = std::make_shared<UnitSurvey>();
-  survey->pending_count = group.members.size();
-  for (const UnitLocation& member : group.members) {
-    client.background_tasks.add_task(query_unit(client, stripe_id, member, survey));
+  const auto start_queries = [&](std::span<const UnitLocation> members) {
+    survey->pending_count += members.size();
+    for (const UnitLocation& member : members) {
+      client.background_tasks.add_task(query_unit(client, stripe_id, member, survey));
+    }
+  };
+  // All stripes of a commit prefer the same drives, so their queries share messages.
+  std::ranges::sort(group.members, {}, [&client](const UnitLocation& member) {
+    return std::tuple(member.state != proto::GroupMember::IN_SYNC ||
+                          client.drives.is_suspect(member.drive_id) ||
+                          client.drives.get_history(member.drive_id).straggler_bytes > 0,
+                      member.drive_id);
+  });
+  const std::span<const UnitLocation> members = group.members;
+  start_queries(members.first(group.code.data_count));
+  for (Future<> timer = client.loop.sleep_for(kHedgeDelay);
+       survey->pending_count > 0 && !timer.is_ready();) {
+    Future<> answer = survey->answered.wait();
+    co_await wait_for_any(answer, timer);
+  }
+  if (!is_decodable(survey->stored_units)) {
+    start_queries(members.subspan(group.code.data_count));
   }
   while (!is_decodable(survey->stored_units) && survey->pending_count > 0) {
     Future<> answer = survey->answered.wait();

@@ -242,9 +242,9 @@ Future<WriteAttempt::Response> WriteAttempt::send_unit(UnitLocation member) {
        is_repeated = true, first_page = 0) {
     const Result<Endpoint> endpoint = find_endpoint(client_.groups, member.drive_id);
     CO_RETURN_IF_ERROR(endpoint);
-    const StripeTransfer::Part part = transfer_->make_last_part(member, first_page);
+    StripeTransfer::Part part = transfer_->make_last_part(member, first_page);
     Future<Response> call = client_.rpc_client.call<proto::WriteUnitResponse>(
-        *endpoint, part.request, options, part.pages);
+        *endpoint, part.request, options, std::move(part.pages));
     Future<> silence = client_.drives.wait_for_silence(*endpoint, options.channel);
     co_await wait_for_any(call, silence);
     if (!call.is_ready()) {

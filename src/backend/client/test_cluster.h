@@ -86,6 +86,7 @@ class MemoryServer {
 
   RpcClient rpc_client;
   RpcServer rpc_server;
+  std::uint64_t confirmation_count = 0;  // Reads without pages.
 
  private:
   template <typename Response>
@@ -120,6 +121,12 @@ class MemoryServer {
 
   Answer<proto::ReadUnitResponse> read_unit(Message<proto::ReadUnitRequest> request) {
     Message<proto::ReadUnitResponse> response;
+    if (request.body.first_pages().empty()) {
+      ++confirmation_count;
+      if (!drive_.find_unit(decode_stripe_id(request.body.stripe_id()))) {
+        co_return Status(ErrorCode::kNotFound, "the drive has no such unit");
+      }
+    }
     for (int index = 0; index < request.body.first_pages_size(); ++index) {
       const Result<Buffer> pages = co_await drive_.read_pages(
           decode_stripe_id(request.body.stripe_id()), request.body.first_pages(index),
