@@ -6,6 +6,7 @@
 
 #include "backend/api/stripe_store.h"
 #include "backend/client/drive_monitor.h"
+#include "backend/client/read_scheduler.h"
 #include "backend/client/slice_scheduler.h"
 #include "backend/client/store_pacer.h"
 #include "backend/client/unit_group.h"
@@ -77,6 +78,7 @@ struct StripeClientContext {
   Backoff late_write_backoff{std::chrono::milliseconds(250), std::chrono::minutes(10)};
   TimePoint late_write_time;  // Of the latest doubling.
 
+  ReadScheduler read_scheduler{loop};
   double hedge_credit = kMaxHedgeCredit;
   MedianLatency guest_read_latency;
   MedianLatency background_read_latency;
@@ -96,6 +98,7 @@ struct StoreContext {
   VolumeId volume_id;
   Epoch epoch;
   std::shared_ptr<StorePacer> pacing;  // Of the volume that pays.
+  ReadPayer payer;
   VolumeLoop loop{client.loop, client.slice_scheduler.get()};
   // See StripeStore for these two.
   Condition missing_unit;

@@ -26,10 +26,10 @@ bool extend_piece(ReadPiece& piece, std::uint32_t row, ReadLimits limits) {
 
 }  // namespace
 
-Result<std::vector<ReadPiece>> plan_pieces(const StripePointer& stripe, ErasureCode code,
-                                           std::span<const PageRun> runs, ReadLimits limits) {
+Result<ReadPieces> plan_pieces(const StripePointer& stripe, ErasureCode code,
+                               std::span<const PageRun> runs, ReadLimits limits) {
   const std::uint32_t unit_page_count = code.get_unit_page_count(stripe.page_count);
-  std::vector<ReadPiece> pieces;
+  ReadPieces pieces;
   std::uint32_t page = 0;
   for (const PageRun& run : runs) {
     if (stripe.page_count > kMaxStripePageCount || run.first_page < page ||

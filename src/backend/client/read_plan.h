@@ -13,10 +13,12 @@ struct ReadLimits {
   std::uint32_t max_piece_page_count = 1;
 };
 
+using ReadPieces = absl::InlinedVector<ReadPiece, 1>;
+
 // Divides the runs of one stripe into requests. The expected pages of the pieces, in order, are the
 // pages of the runs. Fails with kInvalidArgument unless the runs are sorted and inside the stripe.
-Result<std::vector<ReadPiece>> plan_pieces(const StripePointer& stripe, ErasureCode code,
-                                           std::span<const PageRun> runs, ReadLimits limits);
+Result<ReadPieces> plan_pieces(const StripePointer& stripe, ErasureCode code,
+                               std::span<const PageRun> runs, ReadLimits limits);
 
 // Returns the pages of each run, given the rows of each piece. Only a run that spans pieces is
 // copied.

@@ -29,6 +29,16 @@ constexpr Duration kGroupRetryDelay = 100ms;
 constexpr Duration kGroupRefreshTimeout = 2s;
 constexpr Duration kPolicyLifetime = 100ms;
 
+// In the unit of ReadScheduler. A call takes as much CPU time as this many pages.
+std::int64_t estimate_read_cost(std::span<const PageRun> runs) {
+  constexpr std::size_t kPagesPerCall = 8;
+  std::size_t cost = 0;
+  for (const PageRun& run : runs) {
+    cost += 1 + run.checksums.size() / kPagesPerCall;
+  }
+  return static_cast<std::int64_t>(cost);
+}
+
 class VolumeStore final : public PacedStripeStore {
  public:
   explicit VolumeStore(StoreContext store)
@@ -61,6 +71,7 @@ class VolumeStore final : public PacedStripeStore {
   void set_rate(const VolumeRate& rate) override {
     store_->pacing->set_rate(rate);
     store_->loop.set_paid_iops(rate.paid_iops);
+    store_->payer.paid_iops = rate.paid_iops;
   }
 
   Future<BackendThrottling> wait_for_throttling() override {
@@ -102,6 +113,9 @@ ReadLimits VolumeStore::get_read_limits(Traffic traffic, const UnitGroup& group)
 Future<Result<std::vector<Buffer>>> VolumeStore::read_pages(StripePointer stripe,
                                                             std::vector<PageRun> runs,
                                                             Traffic traffic) {
+  if (traffic == Traffic::kGuestRead) {
+    co_await client_.read_scheduler.wait_for_turn(store_->payer, estimate_read_cost(runs));
+  }
   Result<UnitGroup> group = load_unit_group(client_.groups, stripe.group_id);
   while (group.get_status().get_code() == ErrorCode::kUnavailable) {
     client_.groups.request_refresh();
@@ -109,11 +123,11 @@ Future<Result<std::vector<Buffer>>> VolumeStore::read_pages(StripePointer stripe
     group = load_unit_group(client_.groups, stripe.group_id);
   }
   CO_RETURN_IF_ERROR(group);
-  const Result<std::vector<ReadPiece>> pieces =
+  const Result<ReadPieces> pieces =
       plan_pieces(stripe, group->code, runs, get_read_limits(traffic, *group));
   CO_RETURN_IF_ERROR(pieces);
   absl::InlinedVector<Buffer, 1> piece_rows;
-  std::vector<Future<Result<Buffer>>> reads;
+  absl::InlinedVector<Future<Result<Buffer>>, 1> reads;
   reads.reserve(pieces->size());
   while (piece_rows.size() < pieces->size()) {
     while (reads.size() < std::min(pieces->size(), piece_rows.size() + kMaxConcurrentPieceCount)) {
@@ -267,7 +281,8 @@ std::unique_ptr<PacedStripeStore> StripeClient::open_store(VolumeId volume_id, E
   if (epoch != Epoch{0}) {
     register_payer(*context_, volume_id, pacer);
   }
-  return std::make_unique<VolumeStore>(StoreContext{*context_, volume_id, epoch, pacer});
+  return std::make_unique<VolumeStore>(
+      StoreContext{*context_, volume_id, epoch, pacer, {volume_id, kDefaultPaidIops}});
 }
 
 std::unique_ptr<PacedStripeStore> StripeClient::open_store_for_payer(VolumeId volume_id,
@@ -282,7 +297,7 @@ std::unique_ptr<PacedStripeStore> StripeClient::open_store_for_payer(VolumeId vo
     register_payer(*context_, payer.volume_id, pacer);
     context_->background_tasks.add_task(retain_pacer(context_->loop, pacer));
   }
-  return std::make_unique<VolumeStore>(StoreContext{*context_, volume_id, Epoch{0}, pacer});
+  return std::make_unique<VolumeStore>(StoreContext{*context_, volume_id, Epoch{0}, pacer, payer});
 }
 
 }  // namespace twinblk::stripe
