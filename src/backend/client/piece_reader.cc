@@ -21,6 +21,7 @@ constexpr int kHedgeLatencyFactor = 4;
 constexpr Duration kMinRetryDelay = 25ms;
 constexpr Duration kMaxRetryDelay = 500ms;
 constexpr Duration kGroupRefreshTimeout = 2s;
+constexpr std::uint32_t kMaxSmallPieceRowCount = 8;
 
 static_assert(kReadTickInterval < kMinGuestHedgeDelay);
 
@@ -108,6 +109,7 @@ class PieceRead {
   Source* find_idle_source(bool needs_direct, UnitMask excluded_units);
   // Starts the fewest calls that can complete the piece. Returns false if too few are possible.
   bool start_calls();
+  Channel choose_channel() const;
   void start_call(Source& source);
   void receive_response(Source& source, const UnitRead::Response& response);
   void record_error(Source& source, const Status& error);
@@ -288,6 +290,15 @@ bool PieceRead::start_calls() {
   return has_started || is_sufficient();
 }
 
+// A connection delivers its responses in order, so a scan must not share one with small reads. The
+// responses on the channel of small writes are otherwise empty.
+Channel PieceRead::choose_channel() const {
+  if (!is_guest_read_) {
+    return Channel::kStreaming;
+  }
+  return piece_.row_count <= kMaxSmallPieceRowCount ? Channel::kControl : Channel::kSmallWrites;
+}
+
 // Every call is charged, so a degraded read costs its own volume and no other (B12).
 void PieceRead::start_call(Source& source) {
   DriveHistory& history = client_.drives.get_history(source.location.drive_id);
@@ -307,7 +318,7 @@ void PieceRead::start_call(Source& source) {
   client_.congestion.complete_tag(history.congestion_index, static_cast<double>(cost_), tag, now_)
       .encode(request);
   source.call = std::make_unique<UnitRead>(
-      client_, history, request, is_guest_read_ ? Channel::kControl : Channel::kStreaming, now_,
+      client_, history, request, choose_channel(), now_,
       [this, &source](const UnitRead::Response& response) { receive_response(source, response); });
   if (has_timeouts_) {
     source.call->start_timeout(client_.loop);
