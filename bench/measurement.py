@@ -97,17 +97,21 @@ def list_threads(pid: int) -> dict[int, str]:
     return names
 
 
+def pin_process(pid: int, cpus: list[int]) -> None:
+    for thread_id in list_threads(pid):
+        with contextlib.suppress(OSError):  # A worker of io_uring refuses, or has exited.
+            os.sched_setaffinity(thread_id, cpus)
+
+
 def pin_nodes(cluster: LocalCluster, role: str, cpus: list[int]) -> None:
     for node in cluster.get_nodes(role).values():
-        for thread_id in list_threads(node["pid"]):
-            with contextlib.suppress(OSError):  # A worker of io_uring refuses, or has exited.
-                os.sched_setaffinity(thread_id, cpus)
+        pin_process(node["pid"], cpus)
 
 
 @contextlib.contextmanager
 def start_cluster(
     settings: Settings, *options: object, configure: Callable[[LocalCluster], None] | None = None,
-    emulated_drive_count: int | None = None,
+    emulated_drive_count: int | None = None, lifetime_seconds: int = CLUSTER_LIFETIME_SECONDS,
 ) -> Iterator[LocalCluster]:
     """`configure` may restart the nodes. Hosts beyond `emulated_drive_count` use tmpfs."""
     storage_parent = (
@@ -120,7 +124,7 @@ def start_cluster(
         contextlib.redirect_stdout(log),
         contextlib.ExitStack() as loop_devices,
         LocalCluster(Path(directory) / "cluster",
-                     CLUSTER_LIFETIME_SECONDS + settings.duration_seconds) as cluster,
+                     lifetime_seconds + settings.duration_seconds) as cluster,
     ):
         # The shards of one storage node would share the inode lock of its file.
         if "--storage-nodes" not in options:
@@ -318,6 +322,7 @@ class BenchRun:
             "verified_reads": group.get("verified_read_count"),
             "wrong_reads": group["wrong_read_count"],
             "read_miss_percent": round(counters.get("read_miss_percent") or 0, 1),
+            "dirty_budget_mb": round(counters.get("dirty_budget_bytes", 0) / 1e6),
             "log_wrap_count": round(counters.get("log_wrap_count") or 0, 1),
             "destaged_over_written": round(
                 counters.get("destaged_bytes", 0) / max(1, counters.get("write_bytes", 0)), 2),
@@ -330,6 +335,15 @@ class BenchRun:
             "storage_cores": sum_cores(cores, "storage"),
             "device_per_second": self.device_rates,
         } | summarize_host_rates(self.host_rates)
+
+
+@contextlib.contextmanager
+def write_workloads(workloads: list[Figures]) -> Iterator[str]:
+    """Yields the path of a file for `twinblk bench --workloads`."""
+    with tempfile.NamedTemporaryFile("w") as file:
+        json.dump(workloads, file)
+        file.flush()
+        yield file.name
 
 
 def measure_bench(cluster: LocalCluster, settings: Settings, *options: object,
