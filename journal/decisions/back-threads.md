@@ -1,0 +1,54 @@
+# Several back threads
+
+## Problem
+
+A host had one back thread for every four shards, and a volume used that of its shard. Twelve volumes wrote no faster than one, with the
+shards a quarter busy. A full host at 60,000 paid IOPS needs 1.4 cores of backend work ([back-thread](back-thread.md)), and no spare core could take any.
+
+## Assignment
+
+| Option | Result |
+|---|---|
+| One back thread for each shard | Not built. A volume keeps its shard for life, and the count could not follow the cores |
+| **The thread with the lowest sum of paid rates, when a lease begins** | Every shard has a ring to every thread, and they share one table under a mutex |
+| Move open volumes by their measured load | Not built. A volume's map and commit state belong to one thread, so a move needs a new lease |
+
+The choice is greedy, so the sums differ by at most the largest paid rate until volumes leave. The busiest volume of a full host has a third of its rate.
+
+A clone's reads of its image must count in the clone's pacer. They used to run on the thread of the shard that caches that part of the image, and if
+that was another thread, the clone was charged afterwards, with a bounded debt. With volumes on any thread, that would have been the usual case. An image
+is now open on every thread, and a read goes to the thread of the volume that pays. That removed the later charge. The cost is that each thread loads each
+image's tree and caches its leaves.
+
+## More cores
+
+Four shards, twelve volumes of 20,000 paid IOPS, 8+3 on eleven storage nodes, tmpfs, NBD and loopback. Each thread had its own CPU of a dedicated 32-core machine.
+One run each, at commit e2df1d9b. `bench/cliffs.py throughput --cluster-options '--host-back-threads N'` is the successor of that script.
+
+| Back threads | Sequential writes, MB/s | Sequential reads | Cold 4 KiB reads a second | Back threads busy | Shards busy |
+|---|---|---|---|---|---|
+| 1 | 810 | 1,161 | 62,071 | 95 to 98% | 21 to 39% |
+| 4 | 2,350 | 4,001 | 287,439 | 80 to 96% | 65 to 92% |
+
+Volumes share no state, so the rates scale until the shards are busy. The default stops at one thread for two shards, which is the ratio of their work
+on a full host. A polling thread takes a whole core from the guests, and each thread has its own connections to every storage node and up to 1 GiB for maps.
+
+## Four cores
+
+`full-host-large --scale 0.25` at 60,000, one run of 8 s each. That version of the scenario had drives so small that the dirty budgets shrank, and stripes were
+11% full. So every layout was overloaded, the back thread's work was twice the usual, and the rows show only **how much a layout gains when the back thread is the limit**.
+Commit c33e3d02 has the experiment.
+
+| Shards + back threads | Served | Shards busy | Back threads busy |
+|---|---|---|---|
+| **3 + 1** | 26,798 | 41 to 52% | 100% |
+| 3 + 2, which may use all four CPUs at nice 19 | 32,404 | 54 to 60% | 83 and 89%, waits for a CPU included |
+| 2 + 2 | 33,526 | 75 and 78% | 64 and 75% |
+| 3 + 1, and the volumes beyond 41,000 paid IOPS do their backend work on their own shard's loop | 35,819 | 55 to 87% | 75% |
+
+The hypervisor withheld 0.9 cores of the machine from the last row, and 0.5 from the one before.
+
+3 + 1 stays the default on four cores. Two shards would have 42 µs for a request at 60,000, where they take 54 without a backlog, so 2 + 2 can reach that rate only
+through the batching of an overload. Threads at nice 19 would starve on a host whose CPUs also run guests. The last row is the most promising, because a shard's own scheduler
+lets small writes pass between slices, and no request changes threads. It is not in the product: its write latency below saturation is unmeasured, checkpoints and
+encoding have slices of 50 µs, and a clone on a shard's loop needs a ring from every other shard for its image.
