@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "host/read_cache/run_placement.h"
 
 namespace twinblk {
 namespace {
@@ -169,24 +170,60 @@ void CacheIndex::find_blocks(TenantId tenant_id, BlockRange range,
                 });
 }
 
-void CacheIndex::update_checksums(TenantId tenant_id, BlockRange range,
-                                  std::span<const std::uint32_t> checksums,
-                                  std::span<BlockLocation> locations) {
+LineSlots CacheIndex::write_blocks(TenantId tenant_id, BlockRange range,
+                                   std::span<const std::uint32_t> checksums, bool may_admit) {
   Tenant& tenant = get_tenant(tenant_id);
   const bool can_update = tenant.update_budget.can_update(tenant.entry_count);
+  LineSlots slots;
+  slots.fill(kNoSlot);
   visit_entries(tenant_id, range,
                 [&](CacheSet& set, std::uint64_t set_index, std::uint32_t way, std::size_t offset) {
                   if (!can_update) {
-                    set_heap_size_bytes_ -= set.get_heap_size_bytes();
-                    set.record_ghost(way);
-                    set_heap_size_bytes_ += set.get_heap_size_bytes();
-                    remove_entry(set, way);
+                    demote_to_ghost(set, way);
                     return;
                   }
                   tenant.update_budget.record_write();
                   set.set_checksum(way, checksums[offset]);
-                  locations[offset] = {get_slot(set_index, way), checksums[offset]};
+                  slots[offset] = get_slot(set_index, way);
                 });
+  for (std::uint64_t offset = 0; may_admit && offset < range.count; ++offset) {
+    if (slots[offset] == kNoSlot && can_admit_writes(tenant_id)) {
+      slots[offset] =
+          insert_block(tenant_id, range.first + offset, checksums[offset], FillCause::kWrite);
+    }
+  }
+  // An admission can also have evicted another block of `range`, and reused its slot.
+  return std::ranges::count(slots, kNoSlot) + 1 < kLineBlockCount ? gather_blocks(tenant_id, range)
+                                                                  : slots;
+}
+
+LineSlots CacheIndex::gather_blocks(TenantId tenant_id, BlockRange range) {
+  const std::uint64_t set_index =
+      get_line_address(tenant_id, range.first / kLineBlockCount).set_index;
+  CacheSet& set = sets_[set_index];
+  LineWays ways;
+  visit_entries(tenant_id, range, [&](CacheSet&, std::uint64_t, std::uint32_t way, std::size_t) {
+    ways.push_back(way);
+  });
+  // The tenant's own reservation counts too, since a neighbour may fill the ways that it leaves.
+  const auto is_protected = [&](std::uint32_t tag) {
+    return is_within_reservation(get_tenant(get_tenant_id(tag)));
+  };
+  gather_entries(set, get_way_count(set_index), ways, is_protected,
+                 [&](std::uint32_t way) { demote_to_ghost(set, way); });
+  LineSlots slots;
+  slots.fill(kNoSlot);
+  for (const std::uint32_t way : ways) {
+    slots[set.get_key(way).line_offset - range.first % kLineBlockCount] = get_slot(set_index, way);
+  }
+  return slots;
+}
+
+bool CacheIndex::has_unused_space(std::uint64_t set_index) const {
+  const CacheSet& set = sets_[set_index];
+  const std::uint32_t way_count = get_way_count(set_index);
+  return set.get_entry_count() + (set.has_evicted() ? get_spare_way_limit(way_count) : 0) <
+         way_count;
 }
 
 std::uint64_t CacheIndex::insert_block(TenantId tenant_id, std::uint64_t block,
@@ -436,7 +473,7 @@ std::optional<CacheIndex::Insertion> CacheIndex::choose_insertion(LineAddress ad
   }
   const std::optional<GhostLists::List> ghost = set.take_ghost(key);
   if (cause == FillCause::kWrite) {
-    if (is_full && !ghost) {
+    if (!ghost && !has_unused_space(address.set_index)) {
       return std::nullopt;
     }
     --tenant.write_credit;
@@ -502,6 +539,13 @@ void CacheIndex::adapt_probation_fraction(const CacheSet& set, GhostLists::List 
   probation_fraction_ =
       std::clamp(probation_fraction_ + block_count / static_cast<double>(get_slot_count() + 1),
                  kMinProbationFraction, kMaxProbationFraction);
+}
+
+void CacheIndex::demote_to_ghost(CacheSet& set, std::uint32_t way) {
+  set_heap_size_bytes_ -= set.get_heap_size_bytes();
+  set.record_ghost(way);
+  set_heap_size_bytes_ += set.get_heap_size_bytes();
+  remove_entry(set, way);
 }
 
 void CacheIndex::remove_entry(CacheSet& set, std::uint32_t way) {

@@ -40,6 +40,9 @@ struct BlockLocation {
   bool is_resident() const { return slot != kNoSlot; }
 };
 
+// By offset in a range of one line.
+using LineSlots = std::array<std::uint64_t, kLineBlockCount>;
+
 // The set-associative map from (tenant, block) to slot and checksum. It performs no I/O, and stays
 // within 0.2% of the device size. Keys are exact. Blocks are below kMaxVolumeSizeBytes.
 //
@@ -69,14 +72,17 @@ class CacheIndex {
   // Starts loading the sets of `range` into the processor's cache, for a search or an insertion.
   void prefetch_sets(TenantId tenant_id, BlockRange range, bool may_insert) const;
 
-  // These set the element of `locations` for each resident block of `range`. The first also
-  // records a read of those from `first_counted_block` on. `step_end` is that of AccessPattern.
+  // Sets the element of `locations` for each resident block of `range`, and records a read of those
+  // from `first_counted_block` on. `step_end` is that of AccessPattern.
   void find_blocks(TenantId tenant_id, BlockRange range, std::uint64_t first_counted_block,
                    std::span<BlockLocation> locations, std::uint64_t step_end = 0);
-  // It removes the blocks instead if the tenant has used up its UpdateBudget.
-  void update_checksums(TenantId tenant_id, BlockRange range,
-                        std::span<const std::uint32_t> checksums,
-                        std::span<BlockLocation> locations);
+
+  // Records new contents for `range`, which lies in one line, and returns the slot that the caller
+  // must write for each block, or kNoSlot. It updates the resident blocks, or removes them if the
+  // tenant has used up its UpdateBudget, and with `may_admit` it inserts the others as kWrite.
+  // Scattered blocks move to adjacent slots where that evicts little.
+  LineSlots write_blocks(TenantId tenant_id, BlockRange range,
+                         std::span<const std::uint32_t> checksums, bool may_admit);
 
   // Returns the slot that the caller must write, or kNoSlot if the block is already resident, waits
   // for its second miss, or nothing can be evicted. A written block is admitted only if the tenant
@@ -159,6 +165,10 @@ class CacheIndex {
   // and otherwise kMaxWayCount. One device operation then covers both blocks.
   std::uint32_t find_preferred_way(TenantId tenant_id, std::uint64_t block,
                                    std::uint64_t set_index) const;
+  // True if the set has more free ways than gather_blocks() leaves.
+  bool has_unused_space(std::uint64_t set_index) const;
+  // Moves the resident blocks of `range`, which lies in one line, and returns their slots.
+  LineSlots gather_blocks(TenantId tenant_id, BlockRange range);
   bool evict_entry(CacheSet& set, TenantId inserting_tenant_id, bool is_stream,
                    std::uint32_t preferred_way);
   std::optional<Insertion> choose_insertion(LineAddress address, CacheSet::Key key,
@@ -170,6 +180,7 @@ class CacheIndex {
   void mark_set_used(const CacheSet& set, std::uint32_t way);
   // Call it when the entry in `way` leaves `queue`.
   void update_set_usage(const CacheSet& set, std::uint32_t way, CacheSet::Queue queue);
+  void demote_to_ghost(CacheSet& set, std::uint32_t way);
   void remove_entry(CacheSet& set, std::uint32_t way);
 
   std::uint64_t end_slot_;

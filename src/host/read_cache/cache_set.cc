@@ -61,6 +61,15 @@ bool CacheSet::can_extend_run_to(std::uint32_t way) const {
          words_[way] != words_[way - 1];
 }
 
+std::uint32_t CacheSet::get_remaining_pass_count(std::uint32_t way) const {
+  const State state = states_[way];
+  if (state.queue == Queue::kMain) {
+    return state.read_count;
+  }
+  // A promoted entry has the shortest reuse distance of the set.
+  return state.read_count < kPromotionReadCount ? 0 : kMaxReadCount;
+}
+
 // A scan that reverses meets its own latest blocks, which is no sign of reuse. An ascending stream
 // leaves them with one read, and a descending one with none.
 void CacheSet::record_descending_hit(std::uint32_t way) {
@@ -96,6 +105,13 @@ void CacheSet::remove_entry(std::uint32_t way) {
   set_queue(way, Queue::kProbation);
   words_[way] = 0;
   --entry_count_;
+}
+
+void CacheSet::swap_ways(std::uint32_t way, std::uint32_t other_way) {
+  std::uint32_t* const checksums = words_.get() + get_allocated_way_count();
+  std::swap(words_[way], words_[other_way]);
+  std::swap(checksums[way], checksums[other_way]);
+  std::swap(states_[way], states_[other_way]);
 }
 
 CacheSet::Entry CacheSet::get_entry(std::uint32_t way) const {

@@ -55,6 +55,8 @@ class CacheSet {
   std::uint32_t get_allocated_way_count() const { return line_capacity_ * kLineBlockCount; }
   std::uint32_t get_entry_count() const { return entry_count_; }
   std::uint32_t get_probation_count() const { return entry_count_ - stream_count_ - main_count_; }
+  std::uint32_t get_stream_count() const { return stream_count_; }
+  bool has_evicted() const { return ghosts_ != nullptr; }
   std::uint64_t get_heap_size_bytes() const;
 
   // These start loading what a search reads, and what an insertion also reads.
@@ -76,6 +78,9 @@ class CacheSet {
   // True if a run of new blocks that ends before `way` may evict its entry out of order.
   bool can_extend_run_to(std::uint32_t way) const;
 
+  // The number of passes of the main hand that the entry would survive without another read.
+  std::uint32_t get_remaining_pass_count(std::uint32_t way) const;
+
   // Returns true for the first hit of an entry in the probation queue.
   bool record_hit(std::uint32_t way);
   void record_descending_hit(std::uint32_t way);
@@ -85,6 +90,8 @@ class CacheSet {
   std::uint32_t insert_entry(Key key, std::uint32_t checksum, Queue queue, bool is_referenced,
                              std::uint32_t preferred_way);
   void remove_entry(std::uint32_t way);
+  // Either may be free. The caller writes the slot of each entry that has moved.
+  void swap_ways(std::uint32_t way, std::uint32_t other_way);
 
   Entry get_entry(std::uint32_t way) const;
   // Returns false if the way is in use or the state is invalid. The way is below kMaxWayCount.

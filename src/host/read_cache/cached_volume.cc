@@ -332,7 +332,7 @@ Future<> CachedVolume::fill_blocks(std::shared_ptr<Fetch> fetch) {
     for (std::uint64_t first = extent.range.first;
          first < extent.range.get_end() && !extent.is_zero();) {
       const BlockRange step =
-          extent.range.intersect({first / kStepBlockCount * kStepBlockCount, kStepBlockCount});
+          extent.range.intersect({first / kLineBlockCount * kLineBlockCount, kLineBlockCount});
       if (cache_.limiter.is_exhausted(step.count)) {
         co_await cache_.limiter.refill_budget();
       }
@@ -346,10 +346,10 @@ Future<> CachedVolume::fill_blocks(std::shared_ptr<Fetch> fetch) {
   }
 }
 
-std::array<std::uint32_t, CachedVolume::kStepBlockCount> CachedVolume::encode_checksums(
-    const Extent& extent, BlockRange range) {
+std::array<std::uint32_t, kLineBlockCount> CachedVolume::encode_checksums(const Extent& extent,
+                                                                          BlockRange range) {
   TenantKeys& keys = cache_.tenant_keys[*tenant_id_];
-  std::array<std::uint32_t, kStepBlockCount> checksums{};
+  std::array<std::uint32_t, kLineBlockCount> checksums{};
   for (std::uint64_t block = range.first; block < range.get_end(); ++block) {
     checksums[block - range.first] = keys.encode_checksum(
         block, extent.data.checksums[block - extent.range.first], extent.data.key_id);
@@ -358,11 +358,8 @@ std::array<std::uint32_t, CachedVolume::kStepBlockCount> CachedVolume::encode_ch
 }
 
 void CachedVolume::insert_blocks(const Fetch& fetch, const Extent& extent, BlockRange range) {
-  if (range.first == extent.range.first || range.first % kLineBlockCount == 0) {
-    cache_.index.prefetch_sets(*tenant_id_, range, /*may_insert=*/true);
-    cache_.limiter.charge_cost(2 * kLineLookupCost);
-  }
-  std::array<std::uint64_t, kStepBlockCount> slots{};
+  cache_.index.prefetch_sets(*tenant_id_, range, /*may_insert=*/true);
+  LineSlots slots{};
   const auto checksums = encode_checksums(extent, range);
   for (std::uint64_t block = range.first; block < range.get_end(); ++block) {
     const bool was_requested = fetch.cause == FillCause::kReadAhead && block < fetch.requested_end;
@@ -372,7 +369,7 @@ void CachedVolume::insert_blocks(const Fetch& fetch, const Extent& extent, Block
   }
   cache_.store.write_slots(std::span(slots).first(range.count), extent.data.bytes,
                            range.first - extent.range.first);
-  cache_.limiter.charge_cost(range.count * (kBlockCopyCost + kBlockLookupCost));
+  cache_.limiter.charge_cost(2 * kLineLookupCost + range.count * kBlockStoreCost);
 }
 
 bool CachedVolume::can_fill() const {

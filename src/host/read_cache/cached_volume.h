@@ -67,10 +67,6 @@ class CachedVolume final : public CacheView {
     Future<> task;
   };
 
-  // Fills and updates change at most this many aligned blocks in one step. A device in memory
-  // completes a small write at once.
-  static constexpr std::uint64_t kStepBlockCount = kMaxSmallBlockCount;
-
   // The parts may be in any order.
   static Future<ReadResult> join_parts(ReadParts parts);
 
@@ -93,10 +89,11 @@ class CachedVolume final : public CacheView {
   Future<ReadResult> wait_for_fetch(std::shared_ptr<Fetch> fetch, BlockRange range);
   Future<> run_fetch(Fetch& fetch);
   Future<> fill_blocks(std::shared_ptr<Fetch> fetch);
-  // Takes at most kStepBlockCount blocks.
+  // Fills and updates change one line in each step, so these take at most one.
   void insert_blocks(const Fetch& fetch, const Extent& extent, BlockRange range);
-  // The same. It returns the values for the index.
-  std::array<std::uint32_t, kStepBlockCount> encode_checksums(const Extent& extent,
+  void update_blocks(const Extent& extent, BlockRange range);
+  // Returns the values for the index.
+  std::array<std::uint32_t, kLineBlockCount> encode_checksums(const Extent& extent,
                                                               BlockRange range);
   Future<> read_ahead(BlockRange range);
 
@@ -104,8 +101,6 @@ class CachedVolume final : public CacheView {
   void invalidate_fetches(const std::vector<Extent>& extents);
   void prefetch_update(const Extent& extent) const;
   bool can_fill() const;
-  // Takes at most kStepBlockCount blocks, and returns the number that it copied.
-  std::uint32_t update_blocks(const Extent& extent, BlockRange range);
 
   CacheState& cache_;
   std::unique_ptr<BackendVolume> backend_;

@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "base/block_ranges.h"
-#include "base/prefetch.h"
 #include "base/probe.h"
 #include "host/read_cache/cached_volume.h"
 
@@ -15,8 +14,6 @@ namespace {
 
 // An update prefetches for the extent that is this far ahead.
 constexpr std::size_t kPrefetchDistance = 2;
-// The processor's own prefetcher takes over from there.
-constexpr std::size_t kPrefetchedDataBytes = 512;
 // A copy increments a reference count that is usually not in the processor's cache.
 constexpr std::size_t kExtentCopiesPerSlice = 64;
 constexpr std::uint64_t kRemovalStepsPerPermit = 16;
@@ -146,13 +143,12 @@ Future<> CachedVolume::apply_data_extents(std::vector<Extent> extents) {
     const BlockRange range{extent.range.first, extent.is_zero() ? 0 : extent.range.count};
     for (std::uint64_t first = range.first; first < range.get_end();) {
       const BlockRange step =
-          range.intersect({first / kStepBlockCount * kStepBlockCount, kStepBlockCount});
+          range.intersect({first / kLineBlockCount * kLineBlockCount, kLineBlockCount});
       if (cache_.limiter.is_exhausted(step.count)) {
         co_await cache_.limiter.refill_budget();
       }
-      const std::uint32_t copy_count = update_blocks(extent, step);
-      cache_.limiter.charge_cost(kLineLookupCost + copy_count * kBlockCopyCost +
-                                 step.count * kBlockLookupCost);
+      update_blocks(extent, step);
+      cache_.limiter.charge_cost(kLineLookupCost + step.count * kBlockStoreCost);
       first = step.get_end();
     }
     // Freeing the buffers of a whole round at once would be one long step.
@@ -164,7 +160,6 @@ void CachedVolume::prefetch_update(const Extent& extent) const {
   if (!extent.is_zero()) {
     cache_.index.prefetch_sets(*tenant_id_, {extent.range.first, 1}, /*may_insert=*/true);
     extent.data.bytes.prefetch_reference_count();
-    prefetch_bytes(extent.data.bytes.get_bytes().data(), kPrefetchedDataBytes);
   }
 }
 
@@ -179,37 +174,16 @@ void CachedVolume::invalidate_fetches(const std::vector<Extent>& extents) {
   }
 }
 
-std::uint32_t CachedVolume::update_blocks(const Extent& extent, BlockRange range) {
+void CachedVolume::update_blocks(const Extent& extent, BlockRange range) {
   if (cache_.store.get_pending_count() >= kMaxPendingUpdateCount) {
     COUNT_PROBE("cache.update_replaced_by_eviction");
     cache_.index.remove_blocks(*tenant_id_, range);
-    return 0;
+    return;
   }
-  const std::uint64_t first_offset = range.first - extent.range.first;
-  const auto checksums = encode_checksums(extent, range);
-  std::array<BlockLocation, kStepBlockCount> locations;
-  cache_.index.update_checksums(*tenant_id_, range, checksums, locations);
-  std::array<std::uint64_t, kStepBlockCount> slot_array{};
-  const auto slots = std::span(slot_array).first(range.count);
-  const auto copy_blocks = [&] {
-    cache_.store.write_slots(slots, extent.data.bytes, first_offset);
-    return static_cast<std::uint32_t>(range.count) -
-           static_cast<std::uint32_t>(std::ranges::count(slots, kNoSlot));
-  };
-  std::ranges::transform(std::span(locations).first(range.count), slots.begin(),
-                         &BlockLocation::slot);
-  const std::uint32_t resident_count = copy_blocks();
-  if (resident_count == range.count || !can_fill() || !cache_.index.can_admit_writes(*tenant_id_)) {
-    return resident_count;
-  }
-  // Admission comes last, because it can evict a block of `range` and reuse its slot.
-  for (std::uint64_t offset = 0; offset < range.count; ++offset) {
-    slots[offset] = locations[offset].is_resident()
-                        ? kNoSlot
-                        : cache_.index.insert_block(*tenant_id_, range.first + offset,
-                                                    checksums[offset], FillCause::kWrite);
-  }
-  return resident_count + copy_blocks();
+  const LineSlots slots =
+      cache_.index.write_blocks(*tenant_id_, range, encode_checksums(extent, range), can_fill());
+  cache_.store.write_slots(std::span(slots).first(range.count), extent.data.bytes,
+                           range.first - extent.range.first);
 }
 
 }  // namespace twinblk

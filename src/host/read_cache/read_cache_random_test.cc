@@ -208,8 +208,9 @@ TEST(ReadCacheRandomTest, ReadsReflectCompletedWritesUnderFaults) {
     hit_bytes += RandomScenario(seed).run();
   }
   EXPECT_GT(hit_bytes, 4 * kMiB);
-  for (const char* probe : {"cache.raced_fill_discarded", "cache.unreadable_block_evicted",
-                            "cache.slot_changed_during_read", "cache.device_write_failed"}) {
+  for (const char* probe :
+       {"cache.raced_fill_discarded", "cache.unreadable_block_evicted",
+        "cache.slot_changed_during_read", "cache.device_write_failed", "cache.blocks_gathered"}) {
     EXPECT_GT(get_probe_counter(probe), 0) << probe;
   }
 }

@@ -201,8 +201,23 @@ TEST_F(ReadCacheTest, DestageRoundAndLongFillAreDividedIntoShortSteps) {
   simulator.run_for(milliseconds(100));
   const std::uint64_t previous_event_count = simulator.get_event_count();
   write_extent(make_stamped_extent(volume.id, {0, 1024}, 1));
-  EXPECT_GE(simulator.get_event_count() - previous_event_count, 1024 / 8);
+  EXPECT_GE(simulator.get_event_count() - previous_event_count, 1024 / kLineBlockCount);
   EXPECT_TRUE(read_range({0, 1024}));
+}
+
+TEST_F(ReadCacheTest, UpdateOfScatteredSlotsIsOneDeviceWriteAndOneDeviceRead) {
+  for (const std::uint64_t block : {2U, 14U, 0U, 10U, 3U, 12U, 1U}) {
+    cache_range({block, 1});
+  }
+  const auto previous_counters = device.get_counters();
+  write_extent(make_stamped_extent(volume.id, {0, 4}, 1));
+  simulator.run_for(milliseconds(10));
+  EXPECT_TRUE(read_range({0, 4}));
+  EXPECT_EQ(device.get_counters().write_count, previous_counters.write_count + 1);
+  EXPECT_EQ(device.get_counters().read_count, previous_counters.read_count + 1);
+  for (const std::uint64_t block : {10U, 12U, 14U}) {
+    EXPECT_TRUE(read_range({block, 1}));
+  }
 }
 
 TEST_F(ReadCacheTest, NewViewDoesNotUseDataOfEarlierLease) {  // I20.

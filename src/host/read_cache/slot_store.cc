@@ -14,88 +14,65 @@ namespace {
 // These limit the cache writes that can be ahead of a log write in the device's queue, and that its
 // flush must drain (journal/decisions/commit-pipeline.md).
 constexpr std::uint32_t kMaxWriterCount = 2;
-constexpr std::size_t kMaxRunSlotCount = 32;
+constexpr std::size_t kMaxWriteSlotCount = 32;
+// From this many pending blocks on, a completed write starts the next one ahead of requests.
+constexpr std::uint64_t kUrgentPendingCount = 8 * kMiB / kBlockSize;
+// A source is copied if it would keep more than this many times its size allocated.
+constexpr std::uint64_t kMaxRetainedRatio = 4;
 
 }  // namespace
 
 void SlotStore::write_slots(std::span<const std::uint64_t> slots, const Buffer& source,
                             std::uint64_t first_block) {
+  const bool should_copy = source.get_retained_size() > kMaxRetainedRatio * source.get_size();
   for (std::size_t index = 0; index < slots.size();) {
     BlockRange run{slots[index], 1};
     if (run.first != kNoSlot) {
       while (index + run.count < slots.size() && slots[index + run.count] == run.get_end()) {
         ++run.count;
       }
-      write_run(run, source, first_block + index);
+      if (should_copy) {
+        const auto bytes =
+            source.get_bytes().subspan((first_block + index) * kBlockSize, run.get_size_bytes());
+        queue_run(run, Buffer::copy_from(bytes), 0);
+      } else {
+        queue_run(run, source, first_block + index);
+      }
     }
     index += run.count;
   }
-  submit_writes();
+  start_writers();
 }
 
-bool SlotStore::has_pending_write(BlockRange slots) const {
-  const auto write = pending_writes_.lower_bound(slots.first);
-  return write != pending_writes_.end() && write->first < slots.get_end();
-}
-
-void SlotStore::write_run(BlockRange slots, const Buffer& source, std::uint64_t first_block) {
+void SlotStore::queue_run(BlockRange slots, const Buffer& source, std::uint64_t first_block) {
   mark_conflicting_reads(slots);
   if (is_failed_) {
     return;
   }
-  if (writer_count_ == kMaxWriterCount || !queue_.empty() || has_pending_write(slots)) {
-    queue_run(slots, source, first_block);
-    return;
+  // Of consecutive runs with one source, the last counts its memory.
+  if (!queue_.empty() && queue_.back().source.get_bytes().data() == source.get_bytes().data()) {
+    pending_count_ -= std::exchange(queue_.back().retained_count, 0);
   }
-  BufferList run;
-  run.push_back(source.get_slice(first_block * kBlockSize, slots.get_size_bytes()));
-  Future<Status> write =
-      device_.write(slots.first * kBlockSize, std::move(run), Durability::kVolatile);
-  if (write.is_ready()) {
-    record_write_status(write.get_value());
-    return;
-  }
-  for (std::uint64_t offset = 0; offset < slots.count; ++offset) {
-    pending_writes_[slots.first + offset] = {
-        .bytes = source.get_slice((first_block + offset) * kBlockSize, kBlockSize),
-        .is_in_flight = true};
-  }
-  writers_.add_task(run_writer(slots, std::move(write)));
-}
-
-void SlotStore::queue_run(BlockRange slots, const Buffer& source, std::uint64_t first_block) {
-  // A slice keeps its whole source allocated, and get_pending_count() must bound the memory.
-  const bool should_share =
-      source.get_retained_size() == slots.get_size_bytes() && slots.count <= kMaxSmallBlockCount;
-  for (std::uint64_t offset = 0; offset < slots.count; ++offset) {
-    PendingWrite& write = pending_writes_[slots.first + offset];
-    const std::uint64_t byte_offset = (first_block + offset) * kBlockSize;
-    write.bytes = should_share
-                      ? source.get_slice(byte_offset, kBlockSize)
-                      : Buffer::copy_from(source.get_bytes().subspan(byte_offset, kBlockSize));
-    if (!write.is_queued && !write.is_in_flight) {
-      queue_.push_back(slots.first + offset);
+  Run& run = queue_.emplace_back(Run{slots, source, first_block, slots.count,
+                                     divide_rounding_up(source.get_retained_size(), kBlockSize)});
+  pending_count_ += run.retained_count;
+  for (std::uint64_t slot = slots.first; slot < slots.get_end(); ++slot) {
+    if (Run* earlier_run = std::exchange(latest_runs_[slot], &run)) {
+      --earlier_run->current_count;
     }
-    write.is_queued = true;
   }
 }
 
-void SlotStore::submit_writes() {
-  while (!queue_.empty() && writer_count_ < kMaxWriterCount) {
-    writers_.add_task(run_writer({}, {}));
-  }
-}
-
-void SlotStore::record_write_status(const Status& status) {
-  if (!status.is_ok() && !std::exchange(is_failed_, true)) {
-    COUNT_PROBE("cache.device_write_failed");
-    spdlog::warn("the read cache is disabled after a failed write: {}", status);
-  }
+const SlotStore::Run* SlotStore::find_latest_run(std::uint64_t slot) const {
+  const auto entry = latest_runs_.find(slot);
+  return entry == latest_runs_.end() ? nullptr : entry->second;
 }
 
 Future<Result<Buffer>> SlotStore::read_slots(BlockRange slots) {
-  if (has_pending_write(slots)) {
-    return read_pending_slots(slots);
+  for (std::uint64_t slot = slots.first; slot < slots.get_end(); ++slot) {
+    if (find_latest_run(slot) != nullptr) {
+      return read_pending_slots(slots);
+    }
   }
   Future<Result<Buffer>> read = device_.read(slots.first * kBlockSize, slots.get_size_bytes());
   return read.is_ready() ? std::move(read) : wait_for_read(slots, std::move(read));
@@ -116,9 +93,10 @@ Future<Result<Buffer>> SlotStore::wait_for_read(BlockRange slots,
 
 Future<Result<Buffer>> SlotStore::read_pending_slots(BlockRange slots) {
   std::vector<std::pair<std::uint64_t, Buffer>> pending_blocks;
-  for (auto write = pending_writes_.lower_bound(slots.first);
-       write != pending_writes_.end() && write->first < slots.get_end(); ++write) {
-    pending_blocks.emplace_back(write->first, write->second.bytes);
+  for (std::uint64_t slot = slots.first; slot < slots.get_end(); ++slot) {
+    if (const Run* run = find_latest_run(slot)) {
+      pending_blocks.emplace_back(slot, run->get_bytes({slot, 1}));
+    }
   }
   Buffer bytes;
   if (pending_blocks.size() < slots.count) {
@@ -137,19 +115,29 @@ Future<Result<Buffer>> SlotStore::read_pending_slots(BlockRange slots) {
 }
 
 Future<> SlotStore::release_slots(std::uint64_t end_slot) {
-  mark_conflicting_reads({0, end_slot});
-  for (auto write = pending_writes_.begin();
-       write != pending_writes_.end() && write->first < end_slot;) {
-    write->second.is_queued = false;
-    write = write->second.is_in_flight ? std::next(write) : pending_writes_.erase(write);
+  const BlockRange released{0, end_slot};
+  mark_conflicting_reads(released);
+  for (auto run = queue_.begin(); run != queue_.end();) {
+    if (run->slots.get_end() <= end_slot) {
+      run = remove_run(queue_, run);
+      continue;
+    }
+    if (run->slots.first < end_slot) {
+      const BlockRange prefix = run->slots.intersect(released);
+      release_run_slots(*run, prefix);
+      run->first_block += prefix.count;
+      run->slots = {end_slot, run->slots.count - prefix.count};
+    }
+    ++run;
   }
-  while (!pending_writes_.empty() && pending_writes_.begin()->first < end_slot) {
+  start_writers();
+  while (is_in_flight(released)) {
     co_await write_completed_.wait();
   }
 }
 
 Future<> SlotStore::complete_writes() {
-  while (!pending_writes_.empty()) {
+  while (writer_count_ > 0) {
     co_await write_completed_.wait();
   }
 }
@@ -160,58 +148,86 @@ void SlotStore::mark_conflicting_reads(BlockRange slots) {
   }
 }
 
-BufferList SlotStore::take_queued_run(std::uint64_t first_slot) {
-  BufferList run;
-  for (auto write = pending_writes_.find(first_slot);
-       write != pending_writes_.end() && write->first == first_slot + run.size() &&
-       write->second.is_queued && !write->second.is_in_flight && run.size() < kMaxRunSlotCount;
-       ++write) {
-    write->second.is_queued = false;
-    write->second.is_in_flight = true;
-    run.push_back(write->second.bytes);
-  }
-  return run;
+bool SlotStore::is_in_flight(BlockRange slots) const {
+  return std::ranges::any_of(submitted_runs_,
+                             [&](const Run& run) { return run.slots.overlaps(slots); });
 }
 
-void SlotStore::complete_run(BlockRange slots) {
-  auto write = pending_writes_.find(slots.first);
-  for (std::uint64_t slot = slots.first; slot < slots.get_end(); ++slot) {
-    if (write->second.is_queued) {
-      write->second.is_in_flight = false;
-      queue_.push_back(slot);
-      ++write;
-    } else {
-      write = pending_writes_.erase(write);
+void SlotStore::release_run_slots(Run& run, BlockRange slots) {
+  for (std::uint64_t slot = slots.first; slot < slots.get_end() && run.current_count > 0; ++slot) {
+    if (const auto entry = latest_runs_.find(slot);
+        entry != latest_runs_.end() && entry->second == &run) {
+      latest_runs_.erase(entry);
+      --run.current_count;
     }
+  }
+}
+
+SlotStore::RunList::iterator SlotStore::remove_run(RunList& runs, RunList::iterator run) {
+  release_run_slots(*run, run->slots);
+  pending_count_ -= run->retained_count;
+  return runs.erase(run);
+}
+
+BufferList SlotStore::take_queued_runs() {
+  BufferList data;
+  BlockRange slots{queue_.front().slots.first, 0};
+  do {
+    const Run& run = queue_.front();
+    data.push_back(run.get_bytes(run.slots));
+    slots.count += run.slots.count;
+    submitted_runs_.splice(submitted_runs_.end(), queue_, queue_.begin());
+  } while (!queue_.empty() && queue_.front().slots.first == slots.get_end() &&
+           slots.count + queue_.front().slots.count <= kMaxWriteSlotCount && can_submit());
+  return data;
+}
+
+void SlotStore::complete_runs(RunList::iterator run, std::size_t run_count, const Status& status) {
+  if (!status.is_ok() && !std::exchange(is_failed_, true)) {
+    COUNT_PROBE("cache.device_write_failed");
+    spdlog::warn("the read cache is disabled after a failed write: {}", status);
+  }
+  for (; run_count > 0; --run_count) {
+    run = remove_run(submitted_runs_, run);
   }
   write_completed_.notify_all();
 }
 
-Future<> SlotStore::run_writer(BlockRange slots, Future<Status> write) {
+void SlotStore::start_writers() {
+  while (writer_count_ <
+             std::min<std::size_t>(kMaxWriterCount, submitted_runs_.size() + queue_.size()) &&
+         can_submit()) {
+    writers_.add_task(run_writer());
+  }
+}
+
+// A writer ends if the first queued run overlaps the write of the other, which then continues.
+Future<> SlotStore::run_writer() {
   ++writer_count_;
-  // A device in memory completes small writes at once, and the queue may be long.
-  for (std::uint64_t inline_count = 0;;) {
-    if (slots.count > 0) {
-      inline_count = write.is_ready() ? inline_count + slots.count : 0;
-      const Status status = co_await write;
-      record_write_status(status);
-      complete_run(slots);
-    }
-    if (inline_count >= kMaxSmallBlockCount && !queue_.empty()) {
-      inline_count = 0;
+  for (bool should_yield = true; can_submit();) {
+    if (should_yield) {
       co_await loop_.yield_to_requests();
     }
-    if (queue_.empty()) {
+    while (!queue_.empty() && queue_.front().current_count == 0) {
+      remove_run(queue_, queue_.begin());
+    }
+    if (!can_submit()) {
       break;
     }
-    BufferList run = take_queued_run(queue_.front());
-    slots = {queue_.front(), run.size()};
-    queue_.pop_front();
-    if (!run.empty()) {
-      write = device_.write(slots.first * kBlockSize, std::move(run), Durability::kVolatile);
-    }
+    const auto first_run = queue_.begin();
+    BufferList data = take_queued_runs();
+    const std::size_t run_count = data.size();
+    Future<Status> write =
+        device_.write(first_run->slots.first * kBlockSize, std::move(data), Durability::kVolatile);
+    // A device in memory completes a small write at once.
+    const bool is_inline = write.is_ready();
+    const Status status = co_await write;
+    complete_runs(first_run, run_count, status);
+    start_writers();
+    should_yield = is_inline || pending_count_ < kUrgentPendingCount;
   }
   --writer_count_;
+  write_completed_.notify_all();
 }
 
 }  // namespace twinblk

@@ -1,11 +1,12 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
-#include <deque>
+#include <list>
 #include <span>
 
+#include "base/memory_pool.h"
 #include "base/synchronization.h"
 #include "base/task_set.h"
 #include "base/types.h"
@@ -16,19 +17,18 @@
 namespace twinblk {
 
 // The cache's device blocks, with write-behind. A write takes effect for read_slots() at once and
-// reaches the device later, with at most one device write per slot in flight.
+// reaches the device later, in background slices, with at most one device write per slot in flight.
 class SlotStore {
  public:
   SlotStore(EventLoop& loop, Device& device) : loop_(loop), device_(device) {}
 
   // After a failed write the contents of the slots are unknown, and further writes are ignored.
   bool is_failed() const { return is_failed_; }
-  // The slots whose data is held in memory. Callers bound it.
-  std::uint64_t get_pending_count() const { return pending_writes_.size(); }
+  // The blocks of memory that incomplete writes keep allocated. Callers bound it.
+  std::uint64_t get_pending_count() const { return pending_count_; }
 
   // Writes block `first_block + i` of `source` to `slots[i]`, in order, except where that is
-  // kNoSlot. Adjacent slots are merged. Data that must wait for the device is copied unless it is
-  // a whole small buffer.
+  // kNoSlot. Adjacent slots are merged, also with those of the preceding call.
   void write_slots(std::span<const std::uint64_t> slots, const Buffer& source,
                    std::uint64_t first_block);
 
@@ -42,36 +42,51 @@ class SlotStore {
   Future<> complete_writes();
 
  private:
-  struct PendingWrite {
-    Buffer bytes;
-    bool is_queued = false;  // `bytes` has not been submitted.
-    bool is_in_flight = false;
+  // Consecutive blocks of one buffer, for consecutive slots.
+  struct Run {
+    Buffer get_bytes(BlockRange part) const {
+      return source.get_slice((first_block + part.first - slots.first) * kBlockSize,
+                              part.get_size_bytes());
+    }
+
+    BlockRange slots;
+    Buffer source;
+    std::uint64_t first_block = 0;
+    std::uint64_t current_count = 0;   // Of the slots, those that no later run writes.
+    std::uint64_t retained_count = 0;  // Its part of pending_count_.
   };
+  using RunList = std::list<Run, PoolAllocator<Run>>;
 
   struct PendingRead : internal::ListHook {
     BlockRange slots;
     bool has_conflict = false;
   };
 
-  bool has_pending_write(BlockRange slots) const;
+  // Returns null if the device has the slot's contents.
+  const Run* find_latest_run(std::uint64_t slot) const;
   Future<Result<Buffer>> read_pending_slots(BlockRange slots);
   Future<Result<Buffer>> wait_for_read(BlockRange slots, Future<Result<Buffer>> device_read);
-  void write_run(BlockRange slots, const Buffer& source, std::uint64_t first_block);
   void queue_run(BlockRange slots, const Buffer& source, std::uint64_t first_block);
-  void submit_writes();
-  void record_write_status(const Status& status);
   void mark_conflicting_reads(BlockRange slots);
-  // Marks the queued slots that are consecutive from `first_slot` as in flight.
-  BufferList take_queued_run(std::uint64_t first_slot);
-  void complete_run(BlockRange slots);
-  // Completes `write` of `slots`, if there are any, and then writes the queue.
-  Future<> run_writer(BlockRange slots, Future<Status> write);
+  bool is_in_flight(BlockRange slots) const;
+  // Makes `run` no longer the latest one of `slots`.
+  void release_run_slots(Run& run, BlockRange slots);
+  RunList::iterator remove_run(RunList& runs, RunList::iterator run);
+  // Moves the first queued runs, as far as their slots are consecutive, to the end of
+  // `submitted_runs_`, and returns their data.
+  BufferList take_queued_runs();
+  void complete_runs(RunList::iterator run, std::size_t run_count, const Status& status);
+  bool can_submit() const { return !queue_.empty() && !is_in_flight(queue_.front().slots); }
+  void start_writers();
+  Future<> run_writer();
 
   EventLoop& loop_;
   Device& device_;
   bool is_failed_ = false;
-  absl::btree_map<std::uint64_t, PendingWrite> pending_writes_;
-  std::deque<std::uint64_t> queue_;  // May contain slots that were already submitted or dropped.
+  RunList queue_;
+  RunList submitted_runs_;
+  absl::flat_hash_map<std::uint64_t, Run*> latest_runs_;  // By slot.
+  std::uint64_t pending_count_ = 0;
   internal::IntrusiveList<PendingRead> pending_reads_;
   Condition write_completed_;
   std::uint32_t writer_count_ = 0;

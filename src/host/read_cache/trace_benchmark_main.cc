@@ -222,13 +222,16 @@ class IndexReplay {
   }
 
   void destage_blocks() {
-    for (const std::uint64_t block : std::exchange(dirty_blocks_, {})) {
-      BlockLocation location;
-      const std::uint32_t checksum = 0;
-      index_.update_checksums(tenant_id_, {block, 1}, {&checksum, 1}, {&location, 1});
-      counts_.device_writes.add_slot(
-          location.is_resident() ? location.slot
-                                 : index_.insert_block(tenant_id_, block, 0, FillCause::kWrite));
+    const std::array<std::uint32_t, kLineBlockCount> checksums{};
+    while (!dirty_blocks_.empty()) {
+      BlockRange range{dirty_blocks_.extract(dirty_blocks_.begin()).value(), 1};
+      while (range.get_end() % kLineBlockCount != 0 && dirty_blocks_.erase(range.get_end()) > 0) {
+        ++range.count;
+      }
+      for (const std::uint64_t slot :
+           index_.write_blocks(tenant_id_, range, checksums, /*may_admit=*/true)) {
+        counts_.device_writes.add_slot(slot);
+      }
     }
   }
 

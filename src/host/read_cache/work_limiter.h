@@ -7,7 +7,7 @@ namespace twinblk {
 
 // As cache_cpu_benchmark measures them. The first search of a set waits for main memory.
 inline constexpr Duration kLineLookupCost = std::chrono::nanoseconds(250);
-inline constexpr Duration kBlockLookupCost = std::chrono::nanoseconds(50);
+inline constexpr Duration kBlockStoreCost = std::chrono::nanoseconds(300);
 inline constexpr Duration kBlockCopyCost = std::chrono::nanoseconds(750);
 inline constexpr Duration kSetSweepCost = std::chrono::nanoseconds(2000);
 
@@ -29,9 +29,9 @@ class WorkLimiter {
     }
     return permit;
   }
-  // True if a step that copies `block_count` blocks belongs in the next slice.
+  // True if a step that stores `block_count` blocks belongs in the next slice.
   bool is_exhausted(std::uint64_t block_count = 0) const {
-    return budget_ <= static_cast<std::int64_t>(block_count) * kBlockCopyCost;
+    return budget_ <= static_cast<std::int64_t>(block_count) * kBlockStoreCost;
   }
   void charge_cost(Duration cost) { budget_ -= cost; }
 

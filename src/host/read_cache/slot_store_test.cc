@@ -1,0 +1,109 @@
+#include "host/read_cache/slot_store.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <numeric>
+#include <vector>
+
+#include "support/simulator/simulated_device.h"
+
+namespace twinblk {
+namespace {
+
+constexpr std::uint64_t kSlotCount = 64;
+
+class SlotStoreTest : public testing::Test {
+ protected:
+  // Each block is filled with its own value.
+  Buffer make_blocks(std::uint64_t block_count) {
+    Buffer bytes = Buffer::allocate(block_count * kBlockSize);
+    for (std::uint64_t index = 0; index < block_count; ++index) {
+      std::ranges::fill(bytes.get_mutable_bytes().subspan(index * kBlockSize, kBlockSize),
+                        std::byte{++last_value});
+    }
+    return bytes;
+  }
+
+  void write_range(BlockRange range, const Buffer& source, std::uint64_t first_block = 0) {
+    std::vector<std::uint64_t> slots(range.count);
+    std::iota(slots.begin(), slots.end(), range.first);
+    store.write_slots(slots, source, first_block);
+    for (std::uint64_t index = 0; index < range.count; ++index) {
+      expected_values[range.first + index] = source.get_bytes()[(first_block + index) * kBlockSize];
+    }
+  }
+
+  void verify_read(Future<Result<Buffer>> read, BlockRange range) {
+    const Result<Buffer> bytes = simulator.run_until_ready(read);
+    ASSERT_TRUE(bytes.is_ok());
+    for (std::uint64_t index = 0; index < range.count; ++index) {
+      ASSERT_EQ(bytes->get_bytes()[index * kBlockSize], expected_values[range.first + index])
+          << "slot=" << range.first + index;
+    }
+  }
+
+  void verify_device() {
+    simulator.run_until_ready(store.complete_writes());
+    EXPECT_EQ(store.get_pending_count(), 0);
+    verify_read(device.read(0, kSlotCount * kBlockSize), {0, kSlotCount});
+  }
+
+  Simulator simulator;
+  SimulatedEventLoop loop{simulator};
+  SimulatedDevice device{loop, kSlotCount* kBlockSize};
+  SlotStore store{loop, device};
+  std::vector<std::byte> expected_values{kSlotCount};
+  std::uint8_t last_value = 0;
+};
+
+TEST_F(SlotStoreTest, OverlappingWritesReachReadsAndDeviceInOrder) {
+  device.get_options().max_latency = std::chrono::milliseconds(1);
+  RandomSource& random = simulator.get_random();
+  const auto choose_range = [&] {
+    return BlockRange{random.generate_below(12), random.generate_between(1, 6)};
+  };
+  for (int round = 0; round < 500 && !HasFailure(); ++round) {
+    for (std::uint64_t count = random.generate_between(1, 6); count > 0; --count) {
+      const BlockRange range = choose_range();
+      write_range(range, make_blocks(range.count));
+      simulator.run_for(std::chrono::microseconds(random.generate_below(200)));
+    }
+    const BlockRange range = choose_range();
+    verify_read(store.read_slots(range), range);
+    if (round % 3 == 0) {
+      verify_device();
+    }
+  }
+}
+
+TEST_F(SlotStoreTest, AdjacentWritesAreOneOperationAndReplacedOnesAreNone) {
+  write_range({40, 2}, make_blocks(2));
+  write_range({39, 4}, make_blocks(4));
+  write_range({43, 4}, make_blocks(4));
+  EXPECT_EQ(device.get_counters().write_count, 0);
+  verify_device();
+  EXPECT_EQ(device.get_counters().write_count, 1);
+}
+
+TEST_F(SlotStoreTest, ReleaseDropsOnlyTheQueuedSlotsBelowItsEnd) {
+  write_range({0, 2}, make_blocks(2));
+  write_range({6, 4}, make_blocks(4));
+  simulator.run_until_ready(store.release_slots(8));
+  std::fill_n(expected_values.begin(), 8, std::byte{0});
+  verify_read(store.read_slots({6, 4}), {6, 4});
+  verify_device();
+}
+
+TEST_F(SlotStoreTest, PendingCountIsTheRetainedMemory) {
+  const Buffer source = make_blocks(32);
+  write_range({0, 1}, source);
+  write_range({8, 1}, source, 1);
+  EXPECT_EQ(store.get_pending_count(), 32);
+  write_range({16, 2}, make_blocks(32).get_slice(kBlockSize, 3 * kBlockSize), 1);
+  EXPECT_EQ(store.get_pending_count(), 34);
+  verify_device();
+}
+
+}  // namespace
+}  // namespace twinblk
