@@ -13,10 +13,24 @@ namespace twinblk {
 namespace {
 
 // Destage frees about this much at once.
-constexpr std::size_t kMaxPooledBytesPerSize = 4 * kMiB;
+constexpr std::size_t kMaxPooledBytesPerSmallSize = 4 * kMiB;
+// jemalloc's thread cache does not serve aligned allocations above its small sizes.
+constexpr std::size_t kMaxPooledBytesPerLargeSize = kMiB;
+constexpr std::size_t kMaxPooledSizeBytes = 256 * kKiB;
 
 // By block count - 1.
-constinit thread_local std::array<FreeList, kMaxSmallBlockCount> block_lists;
+constinit thread_local std::array<FreeList, kMaxPooledSizeBytes / kBlockSize> block_lists;
+
+// A large size shares its list with the next three.
+std::size_t round_to_pooled_size(std::size_t size_bytes) {
+  return size_bytes <= kMaxSmallBytes
+             ? size_bytes
+             : divide_rounding_up(size_bytes, kMaxSmallBytes) * kMaxSmallBytes;
+}
+
+FreeList& get_block_list(std::size_t size_bytes) {
+  return block_lists[round_to_pooled_size(size_bytes) / kBlockSize - 1];
+}
 
 }  // namespace
 
@@ -29,15 +43,22 @@ Buffer Buffer::allocate(std::size_t size_bytes) {
         new (allocate_pooled(sizeof(Storage) + size_bytes)) Storage{.size_bytes = size_bytes};
     return {storage, reinterpret_cast<std::byte*>(storage + 1), size_bytes};
   }
-  if (size_bytes <= kMaxSmallBytes) {
-    FreeList& list = block_lists[size_bytes / kBlockSize - 1];
+  std::size_t allocated_bytes = size_bytes;
+  if (size_bytes <= kMaxPooledSizeBytes) {
+    FreeList& list = get_block_list(size_bytes);
     if (auto* storage = static_cast<Storage*>(list.pop_entry())) {
+      // The next entry has usually left the processor's cache.
+      __builtin_prefetch(storage->free_list_link, /*rw=*/1);
+      storage->size_bytes = size_bytes;
       storage->reference_count.store(1, std::memory_order_relaxed);
       return {storage, storage->blocks, size_bytes};
     }
-    list.enable(static_cast<std::uint32_t>(kMaxPooledBytesPerSize / size_bytes), free_blocks);
+    allocated_bytes = round_to_pooled_size(size_bytes);
+    const std::size_t max_pooled_bytes =
+        size_bytes <= kMaxSmallBytes ? kMaxPooledBytesPerSmallSize : kMaxPooledBytesPerLargeSize;
+    list.enable(static_cast<std::uint32_t>(max_pooled_bytes / allocated_bytes), free_blocks);
   }
-  auto* blocks = static_cast<std::byte*>(std::aligned_alloc(kBlockSize, size_bytes));
+  auto* blocks = static_cast<std::byte*>(std::aligned_alloc(kBlockSize, allocated_bytes));
   CHECK(blocks != nullptr, "cannot allocate size_bytes={}", size_bytes);
   return {new Storage{.blocks = blocks, .size_bytes = size_bytes}, blocks, size_bytes};
 }
@@ -56,8 +77,7 @@ void Buffer::release_storage() {
   const std::size_t size_bytes = storage_->size_bytes;
   if (storage_->blocks == nullptr) {
     free_pooled(storage_, sizeof(Storage) + size_bytes);
-  } else if (size_bytes > kMaxSmallBytes ||
-             !block_lists[size_bytes / kBlockSize - 1].push_entry(storage_)) {
+  } else if (size_bytes > kMaxPooledSizeBytes || !get_block_list(size_bytes).push_entry(storage_)) {
     free_blocks(storage_);
   }
 }
