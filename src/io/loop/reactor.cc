@@ -162,9 +162,12 @@ bool Reactor::poll(Duration timeout) {
   const auto seconds = std::chrono::floor<std::chrono::seconds>(timeout);
   const timespec timeout_spec{.tv_sec = seconds.count(), .tv_nsec = (timeout - seconds).count()};
   std::array<epoll_event, 128> events;
+  // epoll_wait() copies no timeout into the kernel, which is a quarter of an empty poll's time.
   const int event_count =
-      epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout_spec, nullptr);
-  CHECK(event_count >= 0 || errno == EINTR, "epoll_pwait2 failed with errno={}", errno);
+      timeout == Duration::zero()
+          ? epoll_wait(epoll_.get(), events.data(), events.size(), 0)
+          : epoll_pwait2(epoll_.get(), events.data(), events.size(), &timeout_spec, nullptr);
+  CHECK(event_count >= 0 || errno == EINTR, "waiting for epoll events failed with errno={}", errno);
   has_event |= reap_completions();
   for (const epoll_event& event :
        std::span(events).first(static_cast<std::size_t>(std::max(event_count, 0)))) {
