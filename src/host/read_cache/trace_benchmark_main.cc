@@ -9,7 +9,6 @@
 #include <array>
 #include <cstdio>
 #include <fstream>
-#include <functional>
 #include <list>
 #include <set>
 #include <string>
@@ -140,9 +139,6 @@ struct OperationCounter {
   void add_slot(std::uint64_t slot) {
     if (slot != kNoSlot) {
       ++block_count;
-      if (on_slot) {
-        on_slot(slot);
-      }
       operation_count += slot == next_slot ? 0 : 1;
       next_slot = slot + 1;
     }
@@ -151,50 +147,6 @@ struct OperationCounter {
   std::uint64_t block_count = 0;
   std::uint64_t operation_count = 0;
   std::uint64_t next_slot = kNoSlot;
-  std::function<void(std::uint64_t)> on_slot;
-};
-
-// The alternative layout: blocks are appended in segments of 128 KiB, and the segment with the
-// fewest live blocks is read and appended again when one is needed. The policy's slots name the
-// blocks, and have `spare_percent` less space.
-class SegmentLogModel {
- public:
-  SegmentLogModel(std::uint64_t slot_count) : segments_(slot_count / kSegmentBlockCount) {
-    for (std::size_t index = 1; index < segments_.size(); ++index) {
-      by_live_count_.emplace(0, index);
-    }
-  }
-
-  void append_block(std::uint64_t key) {
-    if (const auto entry = segment_indexes_.find(key); entry != segment_indexes_.end()) {
-      std::vector<std::uint64_t>& keys = segments_[entry->second];
-      const bool is_closed = by_live_count_.erase({keys.size(), entry->second}) > 0;
-      std::erase(keys, key);
-      if (is_closed) {
-        by_live_count_.emplace(keys.size(), entry->second);
-      }
-    }
-    segments_[open_index_].push_back(key);
-    segment_indexes_[key] = open_index_;
-    if (++open_count_ == kSegmentBlockCount) {
-      by_live_count_.emplace(segments_[open_index_].size(), open_index_);
-      std::tie(open_count_, open_index_) = by_live_count_.extract(by_live_count_.begin()).value();
-      block_count += kSegmentBlockCount;
-      operation_count += open_count_ > 0 ? 2 : 1;
-    }
-  }
-
-  std::uint64_t block_count = 0;
-  std::uint64_t operation_count = 0;
-
- private:
-  static constexpr std::size_t kSegmentBlockCount = 32;
-
-  std::vector<std::vector<std::uint64_t>> segments_;
-  absl::flat_hash_map<std::uint64_t, std::size_t> segment_indexes_;
-  std::set<std::pair<std::size_t, std::size_t>> by_live_count_;
-  std::size_t open_index_ = 0;
-  std::size_t open_count_ = 0;
 };
 
 struct BlockCounts {
@@ -216,11 +168,7 @@ class IndexReplay {
     index_.move_start_offset(capacity * kBlockSize + 4 * kMiB);
   }
 
-  BlockCounts replay_requests(const std::vector<Request>& requests,
-                              SegmentLogModel* log = nullptr) {
-    if (log != nullptr) {
-      counts_.device_writes.on_slot = [log](std::uint64_t slot) { log->append_block(slot); };
-    }
+  BlockCounts replay_requests(const std::vector<Request>& requests) {
     for (const Request& request : requests) {
       time_ += std::chrono::milliseconds(1);
       counts_.device_reads.next_slot = counts_.device_writes.next_slot = kNoSlot;
@@ -323,16 +271,6 @@ void compare_policies(const std::vector<Request>& requests) {
                get_ratio(complete.device_writes.block_count),
                get_ratio(complete.device_writes.operation_count),
                get_ratio(complete.device_reads.operation_count));
-    for (const std::uint64_t spare_percent : {5U, 10U, 25U, 50U}) {
-      if (percent == 40) {
-        SegmentLogModel log(capacity);
-        const BlockCounts counts = IndexReplay(capacity * (100 - spare_percent) / 100, true)
-                                       .replay_requests(requests, &log);
-        fmt::print(stderr, "spare={}% misses={:.4f} written_blocks={:.4f} operations={:.4f}\n",
-                   spare_percent, get_ratio(counts.miss_count), get_ratio(log.block_count),
-                   get_ratio(log.operation_count));
-      }
-    }
   }
 }
 
