@@ -50,6 +50,8 @@ The budget costs CloudPhysics 40% 1.6 points of backend reads, and no misses.
 
 ## Not built
 
+[read-cache-runs.md](read-cache-runs.md) later modelled the first option.
+
 | Option | Why not |
 |---|---|
 | Append fills and updates in large batches | It would remove nearly all of the cache's write operations, an estimated 8% of the shard's busy time. But an entry would need a 27-bit slot number, which takes the index from 0.2% to 0.27% of the device, and freeing segments would copy or drop hot blocks |

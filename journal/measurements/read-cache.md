@@ -26,9 +26,9 @@ count of blocks divided by the blocks read. Size is a share of the distinct bloc
 | OLTP | 1% | .5834 | .5459 | .5389 | .3473 | .5503 | .5503 | .5058 |
 | OLTP | 10% | .3348 | .3273 | .3192 | .1245 | .3297 | .3297 | .2540 |
 | OLTP | 40% | .2296 | .2310 | .2292 | .0281 | .2328 | .2328 | .1070 |
-| CloudPhysics | 1% | .9219 | .9239 | .9248 | .3310 | .7692 | .7749 | .2987 |
-| CloudPhysics | 10% | .9160 | .8584 | .8410 | .2928 | .7220 | .8182 | .3463 |
-| CloudPhysics | 40% | .8273 | .7626 | .7238 | .2312 | .5752 | .9071 | .2612 |
+| CloudPhysics | 1% | .9219 | .9239 | .9248 | .3312 | .7693 | .7750 | .2864 |
+| CloudPhysics | 10% | .9160 | .8584 | .8410 | .2932 | .7234 | .8187 | .3441 |
+| CloudPhysics | 40% | .8273 | .7626 | .7238 | .2327 | .5769 | .9027 | .2304 |
 | Zipf | 1% | .5473 | .4520 | .4463 | .4463 | .4463 | .1177 | .1177 |
 | Zipf | 10% | .3177 | .2687 | .2622 | .2622 | .2622 | .1943 | .1943 |
 | Zipf | 40% | .1748 | .1636 | .1626 | .1626 | .1626 | .1626 | .1626 |
@@ -44,12 +44,12 @@ count of blocks divided by the blocks read. Size is a share of the distinct bloc
 | Zipf and loop | 1% | .7103 | .6112 | .6118 | .6118 | .6118 | .0847 | .0641 |
 | Zipf and loop | 10% | .5711 | .5008 | .4924 | .4924 | .4924 | .1822 | .1124 |
 | Zipf and loop | 40% | .4888 | .4551 | .3631 | .3631 | .3631 | .3631 | .2128 |
-| Files | 1% | .9834 | .9044 | .8680 | .1592 | .7011 | .6392 | .2965 |
-| Files | 10% | .5522 | .4950 | .4708 | .1117 | .5562 | .5877 | .2260 |
-| Files | 40% | .2740 | .2601 | .2444 | .0664 | .3213 | .3862 | .0992 |
-| Full host | 1% | .7586 | .6487 | .6406 | .5643 | .5643 | .2210 | .1674 |
-| Full host | 10% | .5175 | .4568 | .4469 | .4186 | .4186 | .8709 | .6291 |
-| Full host | 40% | .2884 | .2787 | .2712 | .2498 | .2498 | 1.3854 | .9882 |
+| Files | 1% | .9834 | .9044 | .8680 | .1591 | .7011 | .6398 | .3072 |
+| Files | 10% | .5522 | .4950 | .4708 | .1115 | .5554 | .5866 | .2248 |
+| Files | 40% | .2740 | .2601 | .2444 | .0664 | .3212 | .3851 | .0970 |
+| Full host | 1% | .7586 | .6487 | .6406 | .5640 | .5640 | .2250 | .1425 |
+| Full host | 10% | .5175 | .4568 | .4469 | .4183 | .4183 | .8852 | .5128 |
+| Full host | 40% | .2884 | .2787 | .2712 | .2508 | .2508 | 1.3666 | .6802 |
 
 P3 and OLTP are from Megiddo and Modha, "ARC: A Self-Tuning, Low Overhead Replacement Cache", FAST
 2003. CloudPhysics is a short sample from Waldspurger et al., FAST 2015. The other traces are synthetic.
@@ -95,7 +95,7 @@ has the memory of all indexes together.
 
 A read of up to 16 KiB is served at once. A longer one starts its misses at once, and copies and
 verifies its hits in background slices. Fills, destage updates and removals take turns in slices of
-about 5 µs. They pass their buffers to the device, and copy them only to wait for it.
+about 5 µs. They pass their buffers to the device, and copy only slices of much larger ones.
 
 `cache_cpu_benchmark` uses a full 12 GiB cache, and a device and backend that complete at once, so its
 times omit the device's copy: 0.5 to 1.1 µs for a block on tmpfs.
