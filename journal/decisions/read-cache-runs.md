@@ -68,6 +68,12 @@ On the traces of `bench/cache_traces.py` the final miss ratios are within 0.15 p
 wait. It now queues runs that share their source, and counts the memory that they retain. Its writers
 submit in background slices until 8 MiB wait.
 
+The first version merged only runs that were consecutive in the queue. Two read-ahead windows that
+complete out of order then took twice the operations, the queue reached its limit, and read-ahead stopped:
+`SequentialStreamIsReadAhead` had 430 backend reads instead of 248, on 14 of 24 seeds. The first guess, that
+replaced runs stayed in the queue for too long, changed nothing. A write now takes any adjacent run that
+passes no overlapping one.
+
 ## What remains
 
 The cache still writes 0.6 bytes for a guest byte, and the log's header pages 0.7, so **the target of 2.6

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 #include <vector>
 
@@ -50,22 +51,28 @@ void SlotStore::queue_run(BlockRange slots, const Buffer& source, std::uint64_t 
     return;
   }
   // Of consecutive runs with one source, the last counts its memory.
-  if (!queue_.empty() && queue_.back().source.get_bytes().data() == source.get_bytes().data()) {
+  if (!queue_.empty() && queue_.back().has_source(source)) {
     pending_count_ -= std::exchange(queue_.back().retained_count, 0);
   }
-  Run& run = queue_.emplace_back(Run{slots, source, first_block, slots.count,
-                                     divide_rounding_up(source.get_retained_size(), kBlockSize)});
-  pending_count_ += run.retained_count;
+  const auto run =
+      queue_.insert(queue_.end(), Run{slots, source, first_block, slots.count,
+                                      divide_rounding_up(source.get_retained_size(), kBlockSize)});
+  pending_count_ += run->retained_count;
   for (std::uint64_t slot = slots.first; slot < slots.get_end(); ++slot) {
-    if (Run* earlier_run = std::exchange(latest_runs_[slot], &run)) {
-      --earlier_run->current_count;
+    if (const auto [entry, is_new] = latest_runs_.try_emplace(slot, run); !is_new) {
+      // A scan that is faster than the device keeps replacing its own blocks.
+      const auto earlier_run = std::exchange(entry->second, run);
+      if (--earlier_run->current_count == 0 && !earlier_run->is_submitted) {
+        remove_run(queue_, earlier_run);
+      }
+      run->has_predecessor = true;
     }
   }
 }
 
 const SlotStore::Run* SlotStore::find_latest_run(std::uint64_t slot) const {
   const auto entry = latest_runs_.find(slot);
-  return entry == latest_runs_.end() ? nullptr : entry->second;
+  return entry == latest_runs_.end() ? nullptr : &*entry->second;
 }
 
 Future<Result<Buffer>> SlotStore::read_slots(BlockRange slots) {
@@ -156,29 +163,49 @@ bool SlotStore::is_in_flight(BlockRange slots) const {
 void SlotStore::release_run_slots(Run& run, BlockRange slots) {
   for (std::uint64_t slot = slots.first; slot < slots.get_end() && run.current_count > 0; ++slot) {
     if (const auto entry = latest_runs_.find(slot);
-        entry != latest_runs_.end() && entry->second == &run) {
+        entry != latest_runs_.end() && &*entry->second == &run) {
       latest_runs_.erase(entry);
       --run.current_count;
     }
   }
 }
 
+void SlotStore::pass_retained_count(RunList& runs, RunList::iterator run) {
+  if (run != runs.begin() && std::prev(run)->has_source(run->source)) {
+    std::prev(run)->retained_count += std::exchange(run->retained_count, 0);
+  }
+}
+
 SlotStore::RunList::iterator SlotStore::remove_run(RunList& runs, RunList::iterator run) {
   release_run_slots(*run, run->slots);
+  pass_retained_count(runs, run);
   pending_count_ -= run->retained_count;
   return runs.erase(run);
+}
+
+SlotStore::RunList::iterator SlotStore::find_adjacent_run(BlockRange slots) {
+  const auto entry = latest_runs_.find(slots.get_end());
+  if (entry == latest_runs_.end()) {
+    return queue_.end();
+  }
+  const auto run = entry->second;
+  const bool can_extend = !run->is_submitted && run->slots.first == slots.get_end() &&
+                          slots.count + run->slots.count <= kMaxWriteSlotCount &&
+                          (!run->has_predecessor || run == queue_.begin()) &&
+                          !is_in_flight(run->slots);
+  return can_extend ? run : queue_.end();
 }
 
 BufferList SlotStore::take_queued_runs() {
   BufferList data;
   BlockRange slots{queue_.front().slots.first, 0};
-  do {
-    const Run& run = queue_.front();
-    data.push_back(run.get_bytes(run.slots));
-    slots.count += run.slots.count;
-    submitted_runs_.splice(submitted_runs_.end(), queue_, queue_.begin());
-  } while (!queue_.empty() && queue_.front().slots.first == slots.get_end() &&
-           slots.count + queue_.front().slots.count <= kMaxWriteSlotCount && can_submit());
+  for (auto run = queue_.begin(); run != queue_.end(); run = find_adjacent_run(slots)) {
+    run->is_submitted = true;
+    data.push_back(run->get_bytes(run->slots));
+    slots.count += run->slots.count;
+    pass_retained_count(queue_, run);
+    submitted_runs_.splice(submitted_runs_.end(), queue_, run);
+  }
   return data;
 }
 
@@ -207,9 +234,6 @@ Future<> SlotStore::run_writer() {
   for (bool should_yield = true; can_submit();) {
     if (should_yield) {
       co_await loop_.yield_to_requests();
-    }
-    while (!queue_.empty() && queue_.front().current_count == 0) {
-      remove_run(queue_, queue_.begin());
     }
     if (!can_submit()) {
       break;

@@ -28,7 +28,7 @@ class SlotStore {
   std::uint64_t get_pending_count() const { return pending_count_; }
 
   // Writes block `first_block + i` of `source` to `slots[i]`, in order, except where that is
-  // kNoSlot. Adjacent slots are merged, also with those of the preceding call.
+  // kNoSlot. Adjacent slots are merged, also with those of other calls.
   void write_slots(std::span<const std::uint64_t> slots, const Buffer& source,
                    std::uint64_t first_block);
 
@@ -49,11 +49,17 @@ class SlotStore {
                               part.get_size_bytes());
     }
 
+    bool has_source(const Buffer& other) const {
+      return source.get_bytes().data() == other.get_bytes().data();
+    }
+
     BlockRange slots;
     Buffer source;
     std::uint64_t first_block = 0;
     std::uint64_t current_count = 0;   // Of the slots, those that no later run writes.
     std::uint64_t retained_count = 0;  // Its part of pending_count_.
+    bool is_submitted = false;
+    bool has_predecessor = false;  // It may overlap an earlier run, which it must not pass.
   };
   using RunList = std::list<Run, PoolAllocator<Run>>;
 
@@ -72,8 +78,12 @@ class SlotStore {
   // Makes `run` no longer the latest one of `slots`.
   void release_run_slots(Run& run, BlockRange slots);
   RunList::iterator remove_run(RunList& runs, RunList::iterator run);
-  // Moves the first queued runs, as far as their slots are consecutive, to the end of
-  // `submitted_runs_`, and returns their data.
+  // Before `run` leaves `runs`, the one before it takes over the count of a common source.
+  static void pass_retained_count(RunList& runs, RunList::iterator run);
+  // Returns a queued run that can extend a write of `slots`, or the end of the queue.
+  RunList::iterator find_adjacent_run(BlockRange slots);
+  // Moves the first queued run, and those that extend it, to the end of `submitted_runs_`, and
+  // returns their data.
   BufferList take_queued_runs();
   void complete_runs(RunList::iterator run, std::size_t run_count, const Status& status);
   bool can_submit() const { return !queue_.empty() && !is_in_flight(queue_.front().slots); }
@@ -85,7 +95,7 @@ class SlotStore {
   bool is_failed_ = false;
   RunList queue_;
   RunList submitted_runs_;
-  absl::flat_hash_map<std::uint64_t, Run*> latest_runs_;  // By slot.
+  absl::flat_hash_map<std::uint64_t, RunList::iterator> latest_runs_;  // By slot.
   std::uint64_t pending_count_ = 0;
   internal::IntrusiveList<PendingRead> pending_reads_;
   Condition write_completed_;

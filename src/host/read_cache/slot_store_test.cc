@@ -82,8 +82,24 @@ TEST_F(SlotStoreTest, AdjacentWritesAreOneOperationAndReplacedOnesAreNone) {
   write_range({39, 4}, make_blocks(4));
   write_range({43, 4}, make_blocks(4));
   EXPECT_EQ(device.get_counters().write_count, 0);
+  EXPECT_EQ(store.get_pending_count(), 8);
   verify_device();
   EXPECT_EQ(device.get_counters().write_count, 1);
+}
+
+TEST_F(SlotStoreTest, InterleavedStreamsAreOneOperationEach) {
+  for (const std::uint64_t first : {0U, 32U, 4U, 36U, 8U, 40U}) {
+    write_range({first, 4}, make_blocks(4));
+  }
+  verify_device();
+  EXPECT_EQ(device.get_counters().write_count, 2);
+}
+
+TEST_F(SlotStoreTest, MergedWriteDoesNotPassAnOverlappingOne) {
+  write_range({0, 2}, make_blocks(2));
+  write_range({3, 2}, make_blocks(2));
+  write_range({2, 2}, make_blocks(2));
+  verify_device();
 }
 
 TEST_F(SlotStoreTest, ReleaseDropsOnlyTheQueuedSlotsBelowItsEnd) {
@@ -102,6 +118,8 @@ TEST_F(SlotStoreTest, PendingCountIsTheRetainedMemory) {
   EXPECT_EQ(store.get_pending_count(), 32);
   write_range({16, 2}, make_blocks(32).get_slice(kBlockSize, 3 * kBlockSize), 1);
   EXPECT_EQ(store.get_pending_count(), 34);
+  write_range({8, 1}, make_blocks(1));
+  EXPECT_EQ(store.get_pending_count(), 35);
   verify_device();
 }
 
