@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <utility>
 
 #include "base/synchronization.h"
@@ -38,10 +39,7 @@ class CopyCallWindow {
     co_await wait_for_any(permit, stall);
     if (permit.is_ready()) {
       call.start_time = loop_.get_time();
-      auto operation = start_call();
-      Promise<decltype(operation.take_value())> promise;
-      auto result = promise.get_future();
-      calls_.add_task(finish_call(std::move(operation), permit.take_value(), std::move(promise)));
+      auto result = track_call(start_call(), permit.take_value());
       co_await wait_for_any(result, stall);
       if (result.is_ready()) {
         co_return result.take_value();
@@ -51,12 +49,31 @@ class CopyCallWindow {
                          get_stall_timeout() / std::chrono::milliseconds(1));
   }
 
+  // The same without a wait and without a timeout. Returns nothing if the window is full.
+  template <typename Function>
+  auto try_start_call(std::uint64_t paid_io_count, Function start_call)
+      -> std::optional<decltype(start_call())> {
+    Future<Semaphore::Permit> permit = paid_ios_.acquire(paid_io_count);
+    if (!permit.is_ready()) {
+      return std::nullopt;
+    }
+    return track_call(start_call(), permit.take_value());
+  }
+
   // Completes when `call` has been in flight for `timeout`, or waits behind a stall of that length.
   Future<> wait_until_late(const Call& call, Duration timeout);
 
  private:
   Duration get_stall_timeout() const;
   Future<> wait_for_stall(Duration timeout);
+
+  template <typename T>
+  Future<T> track_call(Future<T> operation, Semaphore::Permit permit) {
+    Promise<T> promise;
+    Future<T> result = promise.get_future();
+    calls_.add_task(finish_call(std::move(operation), std::move(permit), std::move(promise)));
+    return result;
+  }
 
   template <typename T>
   Future<> finish_call(Future<T> operation, [[maybe_unused]] Semaphore::Permit permit,

@@ -182,7 +182,46 @@ Future<Result<std::vector<RecordHeader>>> LogReader::list_records(SequenceRange 
   co_return decode_record_list(response->body, record_count);
 }
 
+// Most reads of dirty blocks find the local copy healthy and idle, and need no request message.
 Future<Result<BlockData>> LogReader::read_blocks(Sequence sequence, BlockRange range) {
+  const std::optional<RecordKey> key = find_local_key(sequence);
+  WriteLog* log = client_.get_local_service().find_log();
+  if (key && log != nullptr) {
+    const std::uint64_t paid_io_count = count_paid_ios(range.get_size_bytes());
+    if (Future<Semaphore::Permit> permit = guest_paid_ios_.acquire(paid_io_count);
+        permit.is_ready()) {
+      if (auto read = client_.get_call_window(client_.get_local_host(), CopyCallKind::kGuestRead)
+                          .try_start_call(paid_io_count, [&] { return log->read(*key, range); })) {
+        return wait_for_local_read(sequence, range, *std::move(read), permit.take_value());
+      }
+    }
+  }
+  return read_from_any_copy(sequence, range);
+}
+
+Future<Result<BlockData>> LogReader::wait_for_local_read(Sequence sequence, BlockRange range,
+                                                         Future<Result<BlockData>> read,
+                                                         Semaphore::Permit permit) {
+  if (!read.is_ready()) {
+    Future<> failover_timer = client_.get_loop().sleep_for(kFailoverTimeout);
+    co_await wait_for_any(read, failover_timer);
+  }
+  permit = {};
+  if (read.is_ready() && read.get_value().is_ok()) {
+    co_return read.take_value();
+  }
+  COUNT_PROBE("mirror.read_from_other_copy");
+  record_failure(client_.get_local_host());
+  // The local read stays outstanding, in case it is only slow.
+  Future<Result<BlockData>> other_read = read_from_any_copy(sequence, range);
+  co_await wait_for_any(read, other_read);
+  if (read.is_ready() && read.get_value().is_ok()) {
+    co_return read.take_value();
+  }
+  co_return co_await other_read;
+}
+
+Future<Result<BlockData>> LogReader::read_from_any_copy(Sequence sequence, BlockRange range) {
   return read_in_parts(range, [this, sequence](BlockRange part) {
     return read_blocks(sequence, part, CopyCallKind::kGuestRead);
   });

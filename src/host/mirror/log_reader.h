@@ -63,6 +63,10 @@ class LogReader {
   Future<Result<Message<Response>>> call_any_copy(Sequence sequence, Message<Request> request,
                                                   CopyCallKind kind, std::uint64_t paid_io_count);
   Future<Result<BlockData>> read_blocks(Sequence sequence, BlockRange range, CopyCallKind kind);
+  Future<Result<BlockData>> read_from_any_copy(Sequence sequence, BlockRange range);
+  Future<Result<BlockData>> wait_for_local_read(Sequence sequence, BlockRange range,
+                                                Future<Result<BlockData>> read,
+                                                Semaphore::Permit permit);
   Future<Status> copy_range(Epoch epoch, SequenceRange range, const std::string& host);
   Future<Status> copy_record(RecordKey key, RecordHeader header, const std::string& host);
 
