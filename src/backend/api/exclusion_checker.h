@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "backend/api/types.h"
@@ -17,10 +18,11 @@ class ExclusionChecker {
   // stripes of a volume whose evidence is unreachable. It takes a bounded time for each volume.
   virtual Future<std::vector<StripeId>> find_excluded_stripes(std::vector<StripeId> stripe_ids) = 0;
 
-  // The same for the stripes that their volume's current root does not need: deleted ones, and
-  // writes that are not committed. A later root may need them, so this allows no deletion.
-  virtual Future<std::vector<StripeId>> find_unreferenced_stripes(
-      std::vector<StripeId> stripe_ids) = 0;
+  // Maps a stripe to false if its volume's current root does not need it: it was deleted, or its
+  // write is not committed. A later root may need it, so this allows no deletion. It is true if the
+  // root needs it, is lost or has a corrupt map. A stripe whose evidence is unreachable has no
+  // entry.
+  virtual Future<std::map<StripeId, bool>> check_references(std::vector<StripeId> stripe_ids) = 0;
 };
 
 }  // namespace twinblk::stripe

@@ -160,7 +160,8 @@ bool FleetView::mark_unmounted_drives(const std::string& node_name,
       drive.is_unmounted = has_unmounted_drive = true;
       warnings_.push_back(fmt::format(
           "storage node {0} has no file system mounted at {1:?}, so its new drive is not used; "
-          "mount it and restart the node, or run `twinblk drive remove {0} {2:016x}`",
+          "mount it and restart the node or, if it is lost, run `twinblk drive remove {0} "
+          "{2:016x}`",
           node_name, record.mount_point(), record.id()));
     }
   }

@@ -105,7 +105,9 @@ class HealthAssessor {
         required_nodes_.insert(drive.record.node_name());
       }
     }
-    lost_count_ += has_lost_units ? 1 : 0;
+    if (has_lost_units) {
+      ++(is_loss_final(group) ? lost_count_ : undecodable_count_);
+    }
   }
 
   void describe_problems(RedundancyReport& report) const {
@@ -123,10 +125,14 @@ class HealthAssessor {
                             "return those drives or, if they are destroyed, run `twinblk node "
                             "abandon {} --accept-data-loss`",
                             fmt::join(blocking_nodes_, " ")));
+    add_problem(undecodable_count_, RedundancyLevel::kCritical,
+                "have stripes with too few reachable intact units, which may still be repaired; "
+                "return the unreachable drives, and wait for the repair");
     add_problem(lost_count_, RedundancyLevel::kCritical,
-                "have stripes with too few reachable intact units; the logs of the storage nodes "
-                "name the volumes. Overwrite or discard their lost blocks, or delete them. Until "
-                "then a drive with a corrupt page of such a stripe cannot be drained");
+                "have stripes with too few reachable intact units, although all their drives "
+                "answer. Find the volumes with `twinblk volume check`. Overwrite or discard "
+                "only the blocks that `twinblk volume salvage` lists. Until then a drive with a "
+                "corrupt page of such a stripe cannot be drained");
     add_problem(unwritable_count_, RedundancyLevel::kCritical,
                 "have fewer than two reachable replicas of their roots, so destage waits");
     add_problem(degraded_unit_count_, RedundancyLevel::kDegraded, "lack verified units");
@@ -172,6 +178,18 @@ class HealthAssessor {
     }
   }
 
+  // False while a repair or the return of a drive may still complete the group's stripes.
+  bool is_loss_final(const Group& group) const {
+    const auto has_only_lost_units = [&](const Member& member) {
+      const proto::GroupStatus& status = view_.get_drive(member.drive_id()).get_group_status(group);
+      return status.lost_unit_count() > 0 && status.lacks_only_lost_units();
+    };
+    return std::ranges::any_of(group.members(), has_only_lost_units) &&
+           std::ranges::none_of(group.dropped_drive_ids(), [this](std::uint64_t drive_id) {
+             return view_.contains_drive(drive_id) && view_.get_drive(drive_id).may_return();
+           });
+  }
+
   // Returns true if it has lost units.
   bool assess_member(const Group& group, const Member& member) {
     const DriveView& drive = view_.get_drive(member.drive_id());
@@ -195,6 +213,7 @@ class HealthAssessor {
   int blocked_count_ = 0;
   std::set<std::string> blocking_nodes_;
   int lost_count_ = 0;
+  int undecodable_count_ = 0;
   std::set<std::string> required_nodes_;  // The silent members of the groups with lost units.
   std::set<std::string> volume_problems_;
   int unwritable_count_ = 0;
@@ -212,7 +231,7 @@ void add_dropped_drives(const GroupTable& table, const FleetView& view, Redundan
     if (view.contains_drive(drive_id) && view.get_drive(drive_id).may_return()) {
       report.warnings.push_back(fmt::format(
           "drive {1:016x} of storage node {0} is down and was replaced, and reads of lost blocks "
-          "wait for it; return it, or run `twinblk drive remove {0} {1:016x}`",
+          "wait for it; return it or, if it is lost, run `twinblk drive remove {0} {1:016x}`",
           view.get_drive(drive_id).record.node_name(), drive_id));
     }
   }

@@ -147,6 +147,12 @@ void MemberRepair::apply_listing(GroupListing listing) {
     }
     entry.stage = entry.stage == Stage::kQueued ? Stage::kNeeded : entry.stage;
     entry.unit = unit;
+    if (compute_margin(unit) >= 0) {
+      entry.loss_evidence = LossEvidence::kNone;
+    } else if (entry.loss_evidence == LossEvidence::kChecked) {
+      entry.loss_evidence = LossEvidence::kRelisted;
+      entry.next_check_time = now;
+    }
     entry.is_overdue |= !is_compared_ || unit.is_unusable();
     erase_if_resolved(entries_.emplace_hint(entries_.end(), id, entry));
   }
@@ -276,13 +282,40 @@ Future<> MemberRepair::check_references(std::vector<StripeId> ids) {
            (!entry->second.is_overdue &&
             now < entry->second.discovery_time + kIncompleteStripeTimeout / 2);
   });
-  const std::vector<StripeId> unreferenced_ids =
-      co_await context_.exclusions.find_unreferenced_stripes(ids);
+  const std::map<StripeId, bool> references = co_await context_.exclusions.check_references(ids);
   for (const StripeId& id : ids) {
     if (const auto entry = entries_.find(id); entry != entries_.end()) {
-      entry->second.is_unreferenced = std::ranges::count(unreferenced_ids, id) != 0;
+      const auto reference = references.find(id);
+      record_reference(entry->second, reference != references.end()
+                                          ? std::optional(reference->second)
+                                          : std::nullopt);
     }
   }
+}
+
+void MemberRepair::record_reference(Entry& entry, std::optional<bool> is_referenced) {
+  const bool was_referenced = std::exchange(entry.is_referenced, is_referenced) == true;
+  if (entry.loss_evidence == LossEvidence::kProven && is_referenced != false) {
+    return;
+  }
+  if (is_referenced == true && was_referenced && entry.loss_evidence == LossEvidence::kRelisted) {
+    entry.loss_evidence = LossEvidence::kProven;
+  } else if (is_referenced == false && are_silent_members_in_one_rack()) {
+    entry.loss_evidence = LossEvidence::kNone;
+  } else if (is_referenced == true || entry.loss_evidence != LossEvidence::kRelisted) {
+    entry.loss_evidence = LossEvidence::kChecked;
+    is_listing_outdated_ = true;
+  }
+}
+
+// Without a proof, the report only keeps the silent members that could complete the stripe.
+bool MemberRepair::is_reported_as_lost(const Entry& entry) const {
+  const MemberMask silent_members = ~(listed_members_ & answering_members_);
+  const UnitMask silent_units = get_member_units(group_, silent_members);
+  const UnitMask units = get_member_units(group_, entry.unit.sources | entry.unit.damaged_sources);
+  return entry.loss_evidence == LossEvidence::kProven ||
+         (entry.loss_evidence == LossEvidence::kRelisted && silent_units != 0 &&
+          std::cmp_greater_equal(std::popcount(units | silent_units), group_.code.data_count));
 }
 
 bool MemberRepair::are_silent_members_in_one_rack() const {
@@ -355,6 +388,7 @@ void MemberRepair::describe_member(proto::GroupStatus& status) const {
   const TimePoint now = context_.server.loop.get_time();
   const std::uint64_t unusable_count = count_unusable_units();
   std::uint64_t missing_count = unusable_count - std::min(unusable_count, known_unusable_count_);
+  std::uint64_t unobtainable_count = 0;
   std::uint64_t lost_count = 0;
   bool has_unchecked_entry = false;
   bool has_repairable_loss = false;
@@ -378,12 +412,15 @@ void MemberRepair::describe_member(proto::GroupStatus& status) const {
                                                   !context_.drive.was_recently_deleted(id));
     } else if (entry.stage != Stage::kNeeded || compute_margin(entry.unit) >= 0) {
       ++missing_count;
-    } else if (entry.is_unreferenced && ignores_unreferenced) {
+    } else if (entry.is_referenced == false && ignores_unreferenced) {
       COUNT_PROBE("repair.unreferenced_stripe_ignored");
     } else if (entry.is_overdue || age >= kIncompleteStripeTimeout) {
       ++missing_count;
       // A stored unit is not in transit, and each version of the group resets the age.
-      lost_count += age >= kLossDelay || entry.unit.is_damaged ? 1 : 0;
+      if (age >= kLossDelay || entry.unit.is_damaged) {
+        ++unobtainable_count;
+        lost_count += is_reported_as_lost(entry) ? 1U : 0U;
+      }
       uncopied_members |= entry.unit.holders & ~entry.copied_members;
       has_repairable_loss |= get_row_sources(entry) != 0;
     } else {
@@ -400,8 +437,8 @@ void MemberRepair::describe_member(proto::GroupStatus& status) const {
   const bool are_all_listed =
       std::cmp_equal(std::popcount(listed_members_ & answering_members_), group_.members.size());
   status.set_lacks_only_lost_units(is_compared_ && !has_unchecked_entry && are_all_listed &&
-                                   !has_repairable_loss && lost_count > 0 &&
-                                   missing_count == lost_count);
+                                   !has_repairable_loss && unobtainable_count > 0 &&
+                                   missing_count == unobtainable_count);
   status.set_missing_unit_count(missing_count);
   status.set_lost_unit_count(lost_count);
   status.set_lacks_space(lacks_space_ && missing_count > 0);

@@ -60,6 +60,14 @@ class MemberRepair {
     kQueued,
     kRebuilding,
   };
+  // The steps that prove the loss of a stripe with too few units. A listing alone may have seen it
+  // in transit or during its deletion, so it must lie between two checks that find it referenced.
+  enum class LossEvidence : std::uint8_t {
+    kNone,
+    kChecked,   // Its root was asked.
+    kRelisted,  // A listing that began afterwards has too few units too.
+    kProven,
+  };
   struct Entry {
     MissingUnit unit;
     TimePoint discovery_time;
@@ -67,7 +75,8 @@ class MemberRepair {
     Stage stage = Stage::kFound;
     // It was missing when this member could not assume that it had all earlier writes.
     bool is_overdue = false;
-    bool is_unreferenced = false;       // At its latest check.
+    LossEvidence loss_evidence = LossEvidence::kNone;
+    std::optional<bool> is_referenced;  // At its latest check, unless that failed.
     MemberMask failed_row_sources = 0;  // Decoding by rows from these has failed for good.
     MemberMask copied_members = 0;      // It has each readable page of their damaged units.
   };
@@ -89,6 +98,9 @@ class MemberRepair {
   Future<> check_exclusions();
   Future<> compare_outgoing_units(StripeId id);
   Future<> check_references(std::vector<StripeId> ids);
+  void record_reference(Entry& entry, std::optional<bool> is_referenced);
+  // For an entry of negative margin.
+  bool is_reported_as_lost(const Entry& entry) const;
 
   DriveRepairContext& context_;
   UnitGroup group_;

@@ -32,9 +32,20 @@ class RepairTest : public MemoryClusterTest, private ExclusionChecker {
     std::erase_if(ids, [this](const StripeId& id) { return !excluded_ids_.contains(id); });
     return Future<std::vector<StripeId>>::make_ready(std::move(ids));
   }
-  Future<std::vector<StripeId>> find_unreferenced_stripes(std::vector<StripeId> ids) override {
-    std::erase_if(ids, [this](const StripeId& id) { return !unreferenced_ids_.contains(id); });
-    return Future<std::vector<StripeId>>::make_ready(std::move(ids));
+  Future<std::map<StripeId, bool>> check_references(std::vector<StripeId> ids) override {
+    std::map<StripeId, bool> references;
+    for (const StripeId& id : ids) {
+      if (!are_roots_unreachable_) {
+        references[id] = !unreferenced_ids_.contains(id);
+      }
+    }
+    if (!ids.empty() && after_reference_check_) {
+      after_reference_check_();
+    }
+    return Future<std::map<StripeId, bool>>::make_ready(std::move(references));
+  }
+  bool wait_until_loss_is_reported(std::size_t node, Duration timeout) {
+    return simulator_.run_until([&] { return get_status(node).lost_unit_count() > 0; }, timeout);
   }
   proto::GroupStatus get_status(std::size_t node, GroupId id = GroupId{1}) {
     proto::DriveStatus status;
@@ -66,6 +77,8 @@ class RepairTest : public MemoryClusterTest, private ExclusionChecker {
 
   std::set<StripeId> excluded_ids_;
   std::set<StripeId> unreferenced_ids_;
+  bool are_roots_unreachable_ = false;
+  std::function<void()> after_reference_check_;
 };
 
 class RepairCodeTest : public RepairTest, public ::testing::WithParamInterface<ErasureCode> {
@@ -337,6 +350,61 @@ TEST_F(RepairTest, RemainderOfUnreferencedStripeIsKeptButNotReported) {
   unreferenced_ids_.clear();
   simulator_.run_for(40s);
   EXPECT_EQ(get_status(0).lost_unit_count(), 1U);
+}
+
+// Node 0 returns with a long rebuild, and first lists a stripe that has only three units.
+class IncompleteListingTest : public RepairTest {
+ protected:
+  void SetUp() override {
+    start_nodes(11, 6);
+    add_group(kWideCode);
+    id_ = write_stripes(200).back().pointer.id;
+    stop_node(0);
+    nodes_[0].drive.units.clear();
+    nodes_[0].drive.latency = 250ms;
+    for (std::size_t node = 1; node <= 7; ++node) {
+      withheld_units_[node] = nodes_[node].drive.units.at(id_);
+      nodes_[node].drive.erase_unit(id_);
+    }
+  }
+
+  StripeId id_;
+  std::map<std::size_t, decltype(MemoryDrive::units)::mapped_type> withheld_units_;
+};
+
+TEST_F(IncompleteListingTest, StripeThatIsCommittedAfterTheListingIsNotLost) {
+  after_reference_check_ = [this] {
+    for (const auto& [node, unit] : withheld_units_) {
+      nodes_[node].drive.units[id_] = unit;
+    }
+  };
+  start_node(0);
+  EXPECT_FALSE(wait_until_loss_is_reported(0, 20s));
+  EXPECT_EQ(count_units(id_), 11U);
+}
+
+TEST_F(IncompleteListingTest, StripeThatIsDeletedAfterTheCheckOfItsRootIsNotLost) {
+  after_reference_check_ = [this] { unreferenced_ids_.insert(id_); };
+  start_node(0);
+  EXPECT_FALSE(wait_until_loss_is_reported(0, 20s));
+}
+
+TEST_F(IncompleteListingTest, StripeIsLostOnlyOnceItsRootAnswers) {
+  are_roots_unreachable_ = true;
+  start_node(0);
+  EXPECT_FALSE(wait_until_loss_is_reported(0, 100s));
+  EXPECT_EQ(get_status(0).missing_unit_count(), 1U);
+  are_roots_unreachable_ = false;
+  ASSERT_TRUE(wait_until_loss_is_reported(0, 32s));
+  are_roots_unreachable_ = true;
+  simulator_.run_for(100s);
+  EXPECT_EQ(get_status(0).lost_unit_count(), 1U);
+}
+
+TEST_F(IncompleteListingTest, LossIsReportedDuringTheRebuild) {
+  start_node(0);
+  EXPECT_TRUE(wait_until_loss_is_reported(0, 3s));
+  EXPECT_GT(get_status(0).missing_unit_count(), 1U);
 }
 
 TEST_F(RepairTest, RestartedReplacementVerifiesItsUnitsBeforeItIsCaughtUp) {

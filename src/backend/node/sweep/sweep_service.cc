@@ -59,11 +59,12 @@ class SweepService final : public ExclusionChecker {
   }
 
   Future<std::vector<StripeId>> find_excluded_stripes(std::vector<StripeId> stripe_ids) override {
-    return select_stripes(std::move(stripe_ids), &SweepService::select_excluded);
+    Verdicts verdicts = co_await check_stripes(stripe_ids, &SweepService::check_volume_exclusions);
+    std::erase_if(stripe_ids, [&](const StripeId& id) { return !verdicts[id]; });
+    co_return stripe_ids;
   }
-  Future<std::vector<StripeId>> find_unreferenced_stripes(
-      std::vector<StripeId> stripe_ids) override {
-    return select_stripes(std::move(stripe_ids), &SweepService::select_unreferenced);
+  Future<std::map<StripeId, bool>> check_references(std::vector<StripeId> stripe_ids) override {
+    return check_stripes(std::move(stripe_ids), &SweepService::check_volume_references);
   }
 
  private:
@@ -78,10 +79,13 @@ class SweepService final : public ExclusionChecker {
     std::uint64_t swept_digest = 0;
   };
 
-  // It takes stripes of one volume, and returns some of them.
-  using Selector = Future<std::set<StripeId>> (SweepService::*)(std::set<StripeId>);
+  // A stripe whose evidence is unreachable has no entry.
+  using Verdicts = std::map<StripeId, bool>;
+  // It takes stripes of one volume.
+  using VolumeCheck = Future<Verdicts> (SweepService::*)(std::set<StripeId>);
 
-  Future<std::vector<StripeId>> select_stripes(std::vector<StripeId> stripe_ids, Selector select) {
+  Future<Verdicts> check_stripes(std::vector<StripeId> stripe_ids, VolumeCheck check_volume) {
+    Verdicts verdicts;
     std::map<VolumeId, std::set<StripeId>> ids_by_volume;
     for (const StripeId& id : stripe_ids) {
       ids_by_volume[id.volume_id].insert(id);
@@ -89,49 +93,74 @@ class SweepService final : public ExclusionChecker {
     const TimePoint listing_deadline = context_.loop.get_time() + kStepTimeout;
     for (auto& [volume_id, ids] : ids_by_volume) {
       while (!volumes_.contains(volume_id) && !has_deleted_range(volume_id) &&
-             context_.loop.get_time() < listing_deadline) {
+             !is_root_missing(volume_id) && context_.loop.get_time() < listing_deadline) {
+        unlisted_volumes_.try_emplace(volume_id, context_.loop.get_time());
         urgent_end_time_ = std::max(urgent_end_time_, listing_deadline);
         listing_requested_.notify_all();
         co_await context_.loop.sleep_for(kRootPageDelay);
       }
-      Future<std::set<StripeId>> selection = (this->*select)(std::move(ids));
-      ids = co_await selection;
+      Future<Verdicts> check = (this->*check_volume)(std::move(ids));
+      Verdicts volume_verdicts = co_await check;
+      verdicts.merge(volume_verdicts);
     }
-    std::erase_if(stripe_ids,
-                  [&](const StripeId& id) { return !ids_by_volume[id.volume_id].contains(id); });
-    co_return stripe_ids;
+    co_return verdicts;
   }
 
-  Future<std::set<StripeId>> select_excluded(std::set<StripeId> ids) {
+  Future<Verdicts> check_volume_exclusions(std::set<StripeId> ids) {
     const Result<Evidence> evidence = co_await read_evidence(ids.begin()->volume_id, kStepTimeout);
     if (!evidence.is_ok()) {
-      co_return std::set<StripeId>();
+      co_return Verdicts();
     }
-    std::erase_if(ids, [&](const StripeId& id) { return !(*evidence)->excludes_stripe(id); });
-    co_return co_await keep_if_confirmed(std::move(ids), (*evidence)->root_group_id);
+    Verdicts verdicts;
+    for (const StripeId& id : ids) {
+      verdicts[id] = (*evidence)->excludes_stripe(id);
+    }
+    co_return co_await erase_unconfirmed(std::move(verdicts), true, (*evidence)->root_group_id);
   }
 
-  Future<std::set<StripeId>> select_unreferenced(std::set<StripeId> ids) {
-    const GroupId group_id = find_root_group_id(ids.begin()->volume_id);
-    const Result<proto::Root> root = co_await read_root(ids.begin()->volume_id, group_id);
-    if (!root.is_ok()) {
-      co_return std::set<StripeId>();
+  Future<Verdicts> check_volume_references(std::set<StripeId> ids) {
+    const VolumeId volume_id = ids.begin()->volume_id;
+    const GroupId group_id = find_root_group_id(volume_id);
+    const Result<std::set<StripeId>> needed_ids = co_await list_needed_stripes(volume_id, group_id);
+    if (const ErrorCode code = needed_ids.get_status().get_code();
+        !needed_ids.is_ok() && code != ErrorCode::kCorruption && code != ErrorCode::kRefused) {
+      co_return Verdicts();
     }
-    const Result<std::set<StripeId>> needed_ids =
-        co_await limit_duration(context_.loop, kStepTimeout, reader_->list_needed_stripes(*root));
-    std::erase_if(
-        ids, [&](const StripeId& id) { return !needed_ids.is_ok() || needed_ids->contains(id); });
-    co_return co_await keep_if_confirmed(std::move(ids), group_id);
+    Verdicts verdicts;
+    for (const StripeId& id : ids) {
+      verdicts[id] = !needed_ids.is_ok() || needed_ids->contains(id);
+    }
+    co_return co_await erase_unconfirmed(std::move(verdicts), false, group_id);
   }
 
-  Future<std::set<StripeId>> keep_if_confirmed(std::set<StripeId> ids, GroupId root_group_id) {
-    if (!ids.empty()) {
-      const Status status = co_await confirm_root_group(ids.begin()->volume_id, root_group_id);
+  bool is_root_missing(VolumeId volume_id) const {
+    const auto unlisted = unlisted_volumes_.find(volume_id);
+    return unlisted != unlisted_volumes_.end() && unlisted->second < complete_listing_time_;
+  }
+
+  // It fails with kRefused if the root is lost, and with kCorruption if the map is.
+  Future<Result<std::set<StripeId>>> list_needed_stripes(VolumeId volume_id, GroupId group_id) {
+    if (is_root_missing(volume_id)) {
+      co_return make_error(ErrorCode::kRefused, "volume_id={} has no root", volume_id);
+    }
+    const Result<proto::Root> root = co_await read_root(volume_id, group_id);
+    CO_RETURN_IF_ERROR(root);
+    co_return co_await limit_duration(context_.loop, kStepTimeout,
+                                      reader_->list_needed_stripes(*root));
+  }
+
+  // The verdicts that equal `garbage_verdict` count only if a manager confirms the root's group.
+  Future<Verdicts> erase_unconfirmed(Verdicts verdicts, bool garbage_verdict,
+                                     GroupId root_group_id) {
+    const auto is_garbage = [&](const auto& entry) { return entry.second == garbage_verdict; };
+    if (std::ranges::any_of(verdicts, is_garbage)) {
+      const Status status =
+          co_await confirm_root_group(verdicts.begin()->first.volume_id, root_group_id);
       if (!status.is_ok()) {
-        ids.clear();
+        std::erase_if(verdicts, is_garbage);
       }
     }
-    co_return ids;
+    co_return verdicts;
   }
 
   GroupId find_root_group_id(VolumeId volume_id) const {
@@ -166,6 +195,7 @@ class SweepService final : public ExclusionChecker {
   // The root groups themselves say where each volume's root is, which spares the managers.
   Future<> list_roots_periodically() {
     while (true) {
+      const TimePoint start_time = context_.loop.get_time();
       std::set<GroupId> group_ids;
       for (const DriveId drive_id : context_.groups.list_drives()) {
         for (const GroupId group_id : context_.groups.list_groups_of_drive(drive_id)) {
@@ -175,22 +205,25 @@ class SweepService final : public ExclusionChecker {
         }
         co_await context_.loop.yield_to_requests();
       }
+      bool is_complete = !group_ids.empty();
       for (const GroupId group_id : group_ids) {
-        co_await list_group_roots(group_id);
+        const bool is_listed = co_await list_group_roots(group_id);
+        is_complete &= is_listed;
       }
+      complete_listing_time_ = is_complete ? start_time : complete_listing_time_;
       co_await wait_at_most(context_.loop, kPassDelay, listing_requested_.wait());
     }
   }
 
   // Any replica will do: an outdated or uncommitted root has weaker evidence, but none that is
-  // false.
-  Future<> list_group_roots(GroupId group_id) {
+  // false. Returns true if it has listed every root.
+  Future<bool> list_group_roots(GroupId group_id) {
     const proto::StripeGroup* group = context_.groups.find_group(group_id);
     const std::vector<proto::RootReplicaAddress> replicas =
         list_replicas(group != nullptr ? *group : proto::StripeGroup::default_instance(),
                       {proto::GroupMember::IN_SYNC});
     if (replicas.empty()) {
-      co_return;
+      co_return false;
     }
     const proto::RootReplicaAddress& replica =
         replicas[context_.loop.generate_random() % replicas.size()];
@@ -201,7 +234,7 @@ class SweepService final : public ExclusionChecker {
       Result<proto::ListRootsResponse> page = co_await limit_duration(
           context_.loop, kStepTimeout, caller_.list_slots(replica, after_volume_id));
       if (!page.is_ok()) {
-        co_return;
+        co_return false;
       }
       after_volume_id = page->has_more() ? page->slots().rbegin()->volume_id() : 0;
       co_await erase_unconfirmed_tombstones(context_, *page->mutable_slots());
@@ -209,7 +242,7 @@ class SweepService final : public ExclusionChecker {
         co_await apply_slot(group_id, slot);
       }
       if (!page->has_more()) {
-        co_return;
+        co_return true;
       }
     }
   }
@@ -220,6 +253,7 @@ class SweepService final : public ExclusionChecker {
       co_return;
     }
     const VolumeId volume_id{slot.volume_id()};
+    unlisted_volumes_.erase(volume_id);
     Volume& volume = volumes_[volume_id];
     if (!volume.is_group_confirmed || volume.root_group_id == group_id) {
       volume.root_group_id = group_id;
@@ -438,7 +472,10 @@ class SweepService final : public ExclusionChecker {
   std::map<VolumeId, Volume> volumes_;  // Only apply_checkpoints_periodically() erases entries.
   absl::flat_hash_map<VolumeId, Evidence> cache_;
   std::size_t cached_stripe_count_ = 0;
-  TimePoint urgent_end_time_;  // Until then, select_stripes() waits for the listing.
+  // When a stripe was first checked of each volume that no root group has listed.
+  std::map<VolumeId, TimePoint> unlisted_volumes_;
+  TimePoint complete_listing_time_;  // The start of the latest pass in which no call failed.
+  TimePoint urgent_end_time_;        // Until then, check_stripes() waits for the listing.
   Condition listing_requested_;
   Future<> listing_task_;
   Future<> checkpoint_task_;

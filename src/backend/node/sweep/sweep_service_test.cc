@@ -11,6 +11,8 @@ namespace {
 
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
+using ::testing::Pair;
+using ::testing::UnorderedElementsAre;
 
 constexpr VolumeId kVolumeId{5};
 constexpr Duration kSweepTime = seconds(15);
@@ -151,11 +153,32 @@ TEST_F(SweepTest, RepairIsToldOnlyOfExcludedStripes) {
 TEST_F(SweepTest, UnreferencedStripeIsNamedButKept) {
   const std::vector<StripeId> ids{kLiveId, uncommitted_id_, rootless_id_};
   store_units(ids);
-  EXPECT_THAT(simulator.run_until_ready(sweep_->find_unreferenced_stripes(ids)),
-              ElementsAre(uncommitted_id_));
+  EXPECT_THAT(simulator.run_until_ready(sweep_->check_references(ids)),
+              UnorderedElementsAre(Pair(kLiveId, true), Pair(uncommitted_id_, false),
+                                   Pair(rootless_id_, true)));
   EXPECT_EQ(list_units_after_sweep(), ids);
   reader_->error = make_error(ErrorCode::kCorruption, "the checkpoint is unreadable");
-  EXPECT_THAT(simulator.run_until_ready(sweep_->find_unreferenced_stripes(ids)), IsEmpty());
+  EXPECT_THAT(simulator.run_until_ready(sweep_->check_references(ids)),
+              UnorderedElementsAre(Pair(kLiveId, true), Pair(uncommitted_id_, true),
+                                   Pair(rootless_id_, true)));
+}
+
+TEST_F(SweepTest, RootIsLostOnlyAfterACompleteListingLacksIt) {
+  fabric.set_isolated("storage3", true);
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_THAT(simulator.run_until_ready(sweep_->check_references({rootless_id_})), IsEmpty());
+  }
+  fabric.set_isolated("storage3", false);
+  simulator.run_for(kSweepTime);
+  EXPECT_THAT(simulator.run_until_ready(sweep_->check_references({rootless_id_})),
+              ElementsAre(Pair(rootless_id_, true)));
+}
+
+TEST_F(SweepTest, TimeoutIsNoEvidenceOfAReference) {
+  const std::vector<StripeId> ids{kLiveId, uncommitted_id_};
+  store_units(ids);
+  reader_->error = make_error(ErrorCode::kTimeout, "the checkpoint's drives do not answer");
+  EXPECT_THAT(simulator.run_until_ready(sweep_->check_references(ids)), IsEmpty());
 }
 
 // Its manager has no method at first, like that of an earlier release.
@@ -202,8 +225,7 @@ TEST_F(ConfirmedSweepTest, SweepNeedsAManagerOnceForEachVolume) {
   store_units({garbage_id_});
   anchor_checkpoint();
   EXPECT_THAT(list_units_after_sweep(), ElementsAre(garbage_id_));
-  EXPECT_THAT(simulator.run_until_ready(sweep_->find_unreferenced_stripes({garbage_id_})),
-              IsEmpty());
+  EXPECT_THAT(simulator.run_until_ready(sweep_->check_references({garbage_id_})), IsEmpty());
   fabric.set_isolated("manager0", false);
   EXPECT_THAT(list_units_after_sweep(), IsEmpty());
   fabric.set_isolated("manager0", true);

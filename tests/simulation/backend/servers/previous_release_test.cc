@@ -143,8 +143,7 @@ TEST_F(PreviousReleaseTest, MissedDeletionsAreNotReportedAsLostStripes) {
   restart_servers(servers, /*is_upgraded=*/false);
   get_simulator().run_for(60s);
 
-  expect_at_most("lost_group_count", count_lost_groups(), 0,
-                 ExpectedFailure{.regression_limit = 6});
+  EXPECT_EQ(count_lost_groups(), 0);
   EXPECT_EQ(read_on_new_host({0, kBlockCount}), Stamps(kBlockCount, 8));
   holder_ = nullptr;
   restart_servers(servers, /*is_upgraded=*/true);
