@@ -5,22 +5,21 @@
 **Cause.** A disk that its guest never writes stays in `moved`, also after `--commit` and the exit of the source's QEMU. If a later `migrate --to` was refused,
 the operator's `--abort` acted on the earlier migration, and ended the export of the only guest.
 
-**Fix.** In `moved`, the manager asks both hosts. It refuses the abort if a vhost-user guest is connected to the destination, and the source reports that no client is. A host that
-is silent or of an earlier release prevents nothing.
+**First fix.** In `moved`, the manager asks both hosts. It refused the abort if a vhost-user guest was connected to the destination, and the source reported that no client was.
 
 **Rejected.** Completing the migration at `--commit` would break the documented commit before the switchover, after which the source may resume. Completing it at a refused
 `--to` would let a mistyped host name end the source's guest.
 
-**Limit.** An NBD client on the destination is no evidence of a guest, so its volume still returns, as documented.
-
-An abort also proceeds while the source's host is switched off, as an independent tester (a model) showed with `abort_with_stopped_source_takes_volume.py`.
+**Limit.** An abort proceeds while the source's host is switched off, as an independent tester (a model) showed with `abort_with_stopped_source_takes_volume.py`.
 A manager cannot tell that from a crashed host process whose VM waits, for which the abort is the remedy. The guide says so.
 
 **A destination that restarts** gave no report, so the abort proceeded, as an independent tester (a model) showed with `abort_during_destination_restart_takes_volume.py`.
-If its latest process began a planned stop, the abort is now refused. After a crash, and until a started host has its guest again, it still proceeds
-(`test_abort_does_not_take_the_volume_from_the_only_guest_of_a_crashed_host`, an expected failure): it is the remedy for a dead destination, and Cinder needs it to delete that host's attachment.
+The first fix refused it only after a planned stop, and left a crash open, because Cinder needed the abort to delete a dead host's attachment.
 An independent tester (a model) hit the startup window of a planned restart with four concurrent loops of aborts (`abort_at_destination_startup_takes_volume.py`).
-Requiring `is_unused` from a running destination is untried: it would also refuse more of Cinder's deletions, as described below.
+
+Both fixes looked for evidence of a guest, and silence gave none. One rule replaced them once Cinder passed `force`: if the source has no client, the destination must report that it has none either.
+That also protects an NBD guest. A source that has a client still gets its volume back from a dead destination, and one without a client needs only a forced attach.
+`test_abort_does_not_take_the_volume_from_the_only_guest_of_a_crashed_host` was an expected failure, and now also repeats the abort throughout the host's start.
 
 **The refusal broke Cinder**, as an independent tester (a model) showed with `cinder_cannot_fence_idle_destination.py`: deleting the destination's attachment failed and fenced nothing.
 The driver now sets `AbortMigrationRequest.force`, which skips the check, since Nova's deletion is the decision to fence that host. Release 4020294 ignores the field, and has no check.
@@ -33,4 +32,4 @@ The driver now sets `AbortMigrationRequest.force`, which skips the check, since 
 
 **Test.** `test_abort_does_not_take_the_volume_from_the_only_guest`.
 
-**Cost.** Such an abort waits for a survey of both hosts. If the source has no client, Cinder cannot delete the attachment of a stopped destination until that host runs.
+**Cost.** Such an abort waits for a survey of both hosts. An idle NBD guest of a restarted source counts only once it has reconnected.

@@ -111,26 +111,25 @@ Future<Status> check_return_has_guest(ManagerContext& context, proto::VolumeReco
     }
   }
   const Migration& migration = record.migration();
-  const proto::VolumeReport& source = reports[migration.source()];
-  const proto::NodeRecord* destination = context.cache.find_node(migration.destination());
-  // A vhost-user guest outlasts the planned restart of its host.
-  if (source.is_unused() && !source.vhost_user_socket_path().empty() &&
-      !reports.contains(migration.destination()) && destination != nullptr &&
-      destination->stopping_incarnation() == destination->incarnation()) {
-    co_return make_error(
-        ErrorCode::kFailedPrecondition,
-        "volume {0} has moved to {1}, which was stopped and may have a VM that uses it, and no "
-        "guest is connected on {2}; start {1}, or run `volume attach {0} --host {2} --force`",
-        record.name(), migration.destination(), migration.source());
+  const proto::VolumeReport& destination = reports[migration.destination()];
+  if (!reports[migration.source()].is_unused() || destination.is_unused()) {
+    co_return Status();
   }
-  if (source.is_unused() && reports[migration.destination()].has_vhost_user_guest()) {
+  if (!destination.nbd_socket_path().empty()) {
     co_return make_error(
         ErrorCode::kFailedPrecondition,
         "volume {0} has moved to {1}, where a VM uses it, and no guest is connected "
         "on {2}; to return it anyway, stop that VM first",
         record.name(), migration.destination(), migration.source());
   }
-  co_return Status();
+  // A guest outlasts the restart of its host.
+  co_return make_error(ErrorCode::kFailedPrecondition,
+                       "volume {0} has moved to {1}, which does not export it now and may have a "
+                       "VM that uses it, and "
+                       "no guest is connected on {2}; start {1} or, if no VM uses the volume "
+                       "there, run `volume attach "
+                       "{0} --host {2} --force`",
+                       record.name(), migration.destination(), migration.source());
 }
 
 Future<bool> ping_attached_host(ManagerContext& context, const proto::VolumeView& view) {

@@ -4,6 +4,7 @@ import os
 import signal
 import zlib
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -214,19 +215,21 @@ def test_abort_does_not_take_the_volume_from_the_only_guest_of_a_crashed_host(
     guest: MigratingGuest
 ) -> None:
     guest.start_memory_copy(should_pause_before_switchover=False)
-    switch_over(guest)
+    destination = switch_over(guest)
     guest.run_migrate_command("--commit")
     guest.source.quit_process()
     cluster = guest.volume.cluster
     cluster.kill_nodes(["host1"])
 
-    cluster.run("volume", "migrate", guest.volume.name, "--abort", "--timeout", 3,
-                expected_exit_code=None)
+    assert "start host1" in guest.run_migrate_command("--abort", expected_exit_code=1)
 
-    phase = get_phase(guest)
-    assert phase in ("moved", "returning", "aborted")
-    with expect_known_bug("abort_takes_the_volume_from_a_crashed_destination"):
-        assert phase == "moved"
+    with ThreadPoolExecutor(1) as executor:
+        start = executor.submit(cluster.start_node, "host1")
+        while not start.done():
+            guest.run_migrate_command("--abort", expected_exit_code=1)
+        start.result()
+    destination.run_command("dd if=/dev/vda of=/dev/null count=1 iflag=direct")
+    assert get_phase(guest) == "moved"
 
 
 def test_write_that_the_stopped_source_repeats_after_a_reconnect_does_not_undo_a_commit(
