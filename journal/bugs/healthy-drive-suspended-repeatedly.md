@@ -15,6 +15,10 @@ Neither rule applies to a saturated drive whose measured capacity is above 75% o
 **Tests.** `ReadmittedDriveRelapsesOnlyWithANewLatency` and `LatencyOfASaturatedDriveSuspendsItOnlyIfItsCapacityIsLow` failed before. The two simulations
 each failed with one of four seeds, and now pass with six.
 
+**A drive that was only absent** relapsed for ever, in seed 8009216 of 38b6b234. Eight drives returned to a manager that had restarted meanwhile, so their suspension counts stayed.
+Every suspension of them was a relapse, at 23 to 36 ms. Probably each readmission caused the next one, because it changes all groups of the drive, whose versions it must store.
+The lower limit now applies only if the drive answered throughout its latest suspension. With that change alone the seed passes. `DriveThatWasOnlyAbsentDoesNotRelapse` failed before.
+
 **Open (K71).** A drive that really is permanently slower, or that has another round above 20 ms within 30 s of its readmission, is still suspended again.
 
 **Tried and dropped.** A suspension was extended while the drive's repair still showed a latency above 50 ms, or above 20 ms, in the last two seconds.

@@ -22,4 +22,11 @@ I called this wait necessary, which a second reader (a model) refuted: the ancho
 rule that failed twice in [commits-wait-for-manager](commits-wait-for-manager.md).
 
 Two more seeds end with `critical` and the advice to abandon two nodes: 5001853 of cd8e8948, and 6000033 of 5e7d785a, the only failure of 1,500. By their logs, each has one corrupt drive and an empty duplicate of
-another node. Neither was examined further.
+another node. That is the simulator's fault of
+[seed 8008222](seeds-of-the-last-fixes.md).
+
+## The last member is destroyed (open)
+
+In seed 8004569 of 38b6b234, two members had other disks and the third had not caught up, so both were evicted. The third was destroyed 0.2 s later, and the two disks returned. They have every root, but
+join only from an in-sync member, so the group waits for `node abandon`, which loses nothing. `ReturnedDisksNeedNoOperatorAfterTheLastMemberIsDestroyed` is the expected failure.
+A fix must prove that nothing was committed after the eviction, which the table does not record. None was tried.

@@ -147,11 +147,12 @@ Future<Result<bool>> Converter::run_round() {
   if (*has_adopted || !volume_ids.empty()) {
     co_return *has_adopted && !volume_ids.empty();
   }
+  // A storage node can return with chunks after the end.
+  co_await update_unlisted_ancestors();
   if (record_.is_finished()) {
     idle_generation_ = generation;
     co_return false;
   }
-  co_await update_unlisted_ancestors();
   status = co_await finish_if_converted();
   CO_RETURN_IF_ERROR(status);
   co_return false;

@@ -187,8 +187,10 @@ void SuspensionMonitor::record_poll(DriveView& drive, History& history, TimePoin
   const std::pair suspension(drive.record.is_suspended(), drive.record.suspension_count());
   if (std::exchange(history.suspension, suspension) != suspension) {
     history.transition_time = now;
+    history.was_absent &= !drive.record.is_suspended();
   }
   if (drive.report == nullptr) {
+    history.was_absent |= drive.record.is_suspended();
     history.first_failure_time =
         history.failed_poll_count == 0 ? poll_time : history.first_failure_time;
     history.failed_poll_count = std::min(history.failed_poll_count + 1, kMinFailedPollCount);
@@ -239,9 +241,10 @@ void SuspensionMonitor::record_latencies(const FleetView& view, TimePoint now) {
         drive.report != nullptr && drive.report->status.is_saturated() &&
         static_cast<double>(drive.report->status.capacity_iops()) >
             kMinCapacityFraction * static_cast<double>(capacities_iops[capacities_iops.size() / 2]);
-    // Only load shows whether a device has recovered, so a readmitted drive has a lower limit.
-    history.has_relapsed = drive.record.suspension_count() > 0 && !is_only_queued &&
-                           latency_us != history.suspended_latency_us &&
+    // Only load shows whether a device has recovered, so a readmitted drive has a lower limit. One
+    // that was only absent exceeds that limit while it rejoins its groups.
+    history.has_relapsed = drive.record.suspension_count() > 0 && !history.was_absent &&
+                           !is_only_queued && latency_us != history.suspended_latency_us &&
                            exceeds_limit(kMinRelapseLatencyUs, kHighLatencyFactor);
     if (!is_only_queued && !drive.record.is_suspended() &&
         exceeds_limit(kMinElevatedLatencyUs, kElevatedLatencyFactor)) {

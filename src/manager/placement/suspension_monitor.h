@@ -63,6 +63,7 @@ class SuspensionMonitor {
     // At the latest poll during its suspension. An idle drive repeats it after its readmission.
     std::uint64_t suspended_latency_us = 0;
     bool has_relapsed = false;
+    bool was_absent = false;        // During its latest suspension.
     bool is_reported_slow = false;  // Since the previous poll.
     // Earlier reports concern requests that waited for its previous process or during its silence.
     TimePoint min_report_time = TimePoint::min();

@@ -172,6 +172,18 @@ TEST_F(SuspensionMonitorTest, ReadmittedDriveRelapsesOnlyWithANewLatency) {
   EXPECT_EQ(count_suspensions_after_poll(), 1);
 }
 
+TEST_F(SuspensionMonitorTest, DriveThatWasOnlyAbsentDoesNotRelapse) {
+  set_first_server_silent(true);
+  for (int index = 0; index < 10; ++index) {
+    ASSERT_LE(count_suspensions_after_poll(), 1);
+  }
+  ASSERT_EQ(count_suspensions_after_poll(), 1);
+  set_first_server_silent(false);
+  ASSERT_EQ(count_suspensions_after_poll(2s), 0);
+  set_first_latency(30ms);
+  EXPECT_EQ(count_suspensions_after_poll(), 0);
+}
+
 TEST_F(SuspensionMonitorTest, LatencyOfASaturatedDriveSuspendsItOnlyIfItsCapacityIsLow) {
   for (ServerPoll& server : fleet_.get_servers()) {
     server.drives[0].status.set_is_saturated(true);

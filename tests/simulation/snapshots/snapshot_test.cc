@@ -142,10 +142,20 @@ TEST_F(LargeBudgetTest, CreationWaitsForNoDestageAndDelaysNoWrite) {
 }
 
 TEST_F(SnapshotTest, DetachedVolumeWithABacklogNeedsNoHost) {
+  // The log may be empty, and a seal then removes the fragment.
+  do {
+    cluster->set_units_reachable(*owner, true);
+    ASSERT_TRUE(wait_for_volume([](const auto& shown) { return shown.dirty_bytes() > 0; }));
+    cluster->set_units_reachable(*owner, false);
+    simulator->run_for(200ms);  // For a destage that has written its units.
+  } while (show_volume().dirty_bytes() == 0);
   Future<Status> detachment = volume->change_attachment("", 10s);
-  ASSERT_OK(scenario->run_until(
-      "seal", [&] { return read_volume_records(*cluster)[0].fragments(0).is_sealed(); }));
+  ASSERT_OK(scenario->run_until("seal", [&] {
+    const proto::VolumeRecord record = read_volume_records(*cluster).at(0);
+    return !record.fragments().empty() && record.fragments(0).is_sealed();
+  }));
   set_backend_reachable(false);
+  cluster->set_units_reachable(*owner, true);
   ASSERT_OK(scenario->run_step("detach", std::move(detachment)));
   simulator->run_for(100ms);
   EXPECT_GT(show_volume().dirty_bytes(), 0);

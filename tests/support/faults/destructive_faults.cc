@@ -36,6 +36,7 @@ Future<> FaultInjector::run_destructive_faults() {
       co_return;
     }
     damaged_host_ = is_host && data_loss_ == DataLoss::kNone ? &node : nullptr;
+    damaged_storage_node_ = !is_host && data_loss_ == DataLoss::kNone ? &node : nullptr;
     error_checker_.set_damaged_node(&node);
     if (is_host && random_.generate_bool(0.3)) {
       fault = &FaultInjector::lose_host_during_planned_restart;
@@ -51,6 +52,7 @@ Future<> FaultInjector::run_destructive_faults() {
     const bool is_repaired = co_await wait_for_full_redundancy();
     if (is_repaired) {
       damaged_host_ = nullptr;
+      damaged_storage_node_ = nullptr;
       error_checker_.set_damaged_node(nullptr);
     }
   }

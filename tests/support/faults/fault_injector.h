@@ -147,6 +147,8 @@ class FaultInjector {
   bool is_draining_host_ = false;
   // While a host's copies are lost, no other host may crash (I9).
   SimulatedNode* damaged_host_ = nullptr;
+  // While a storage node's copies are lost, no other drive may vanish for good.
+  SimulatedNode* damaged_storage_node_ = nullptr;
   std::size_t host_crash_count_ = 0;
   std::size_t stopping_host_count_ = 0;  // They still look healthy, but are about to exit.
   std::vector<SimulatedDevice::Snapshot> snapshots_;  // Of the next destructive fault's node.

@@ -71,13 +71,18 @@ Future<> FaultInjector::run_beside_original(SimulatedNode& original, SimulatedNo
 }
 
 // The duplicate reaches only the managers. It registers its empty devices but stores no data, so
-// any number of these faults may overlap.
+// any number of these faults may overlap. A storage node's duplicate joins groups, though, and its
+// end then counts as the loss of a member.
 Future<> FaultInjector::register_empty_duplicate() {
   if (damaged_host_ != nullptr) {
     co_return;
   }
-  COUNT_PROBE("fault.register_empty_duplicate");
   SimulatedNode& original = choose_node_with_devices();
+  if (original.type == NodeType::kStorage && damaged_storage_node_ != nullptr &&
+      damaged_storage_node_ != &original) {
+    co_return;
+  }
+  COUNT_PROBE("fault.register_empty_duplicate");
   SimulatedNode& duplicate = cluster_.add_duplicate(original);
   std::vector<SimulatedNode*> peers = cluster_.list_nodes();
   peers.insert(peers.end(), duplicates_.begin(), duplicates_.end());

@@ -162,6 +162,15 @@ TEST_F(ConversionTest, AbandonedRefusalReleasesAnObjectThatIsNoAncestor) {
   start_conversion({kAbandonedObjectsKey, "1"});
   EXPECT_TRUE(is_object_released(unlisted_id));
   EXPECT_FALSE(is_object_released(parent_id));
+
+  // A storage node that returns after the conversion's end asks managers that did not end it.
+  for (SimulatedNode* manager : cluster->list_nodes(NodeType::kManager)) {
+    cluster->crash_node(*manager, CrashMode::kProcessKill);
+    cluster->start_node(*manager);
+  }
+  simulator.run_for(5s);
+  EXPECT_TRUE(is_object_released(unlisted_id));
+  EXPECT_FALSE(is_object_released(parent_id));
 }
 
 // Each chunk can then be freed before the next one is copied.

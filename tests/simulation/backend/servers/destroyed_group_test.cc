@@ -30,6 +30,41 @@ TEST_F(DestroyedGroupTest, RootGroupOfThreeServersRestartsWithItsEvictedMember) 
   expect_recovery(Stamps(4, 9));
 }
 
+// The other servers learn of a tombstone only from the members of its root's group.
+TEST_F(DestroyedGroupTest, VolumeIsFreedIfItsTombstoneIsDestroyedAtOnce) {
+  constexpr std::size_t kServerCount = 6;
+  start_cluster({.server_count = kServerCount});
+  for (std::uint64_t block = 0; block < 8; ++block) {
+    write_blocks({block, 1}, 7);
+  }
+  holder_ = nullptr;
+  std::set<std::string> names;
+  for (const auto& member : get_table().find_group(record_.root_group_id)->members()) {
+    names.insert(get_table().find_drive(DriveId{member.drive_id()})->node_name());
+  }
+  ASSERT_TRUE(delete_test_volume(*cluster_, record_).is_ok());
+  for (std::size_t index = 0; index < kServerCount; ++index) {
+    if (names.contains(get_server(index).record.name())) {
+      empty_drives({index});
+    }
+  }
+  get_simulator().run_for(3s);
+  ASSERT_GT(abandon_nodes(names), 0U);
+  get_simulator().run_for(60s);
+
+  std::set<VolumeId> stored_ids;
+  for (std::size_t index = 0; index < kServerCount; ++index) {
+    for (const UnitDescriptor& unit : get_drive(index).list_units({}, 1)) {
+      stored_ids.insert(unit.stripe_id.volume_id);
+    }
+  }
+  expect_at_most("stored_volume_count", static_cast<double>(stored_ids.size()), 0,
+                 ExpectedFailure{.regression_limit = 1});
+  open_new_volume(VolumeId{2});
+  write_blocks({0, 4}, 9);
+  EXPECT_EQ(read_on_new_host({0, 4}), Stamps(4, 9));
+}
+
 TEST_F(DestroyedGroupTest, LostBlockIsCriticalAndDelaysNoDrain) {
   start_cluster({.server_count = 3, .server = {.scrub_interval = 2s}});
   expect_completion(holder_->commit_extents({make_extent({0, 1}, 7), make_extent({1, 1}, 8)}), 1s);

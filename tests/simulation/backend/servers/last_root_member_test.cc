@@ -67,5 +67,29 @@ TEST_F(LastRootMemberTest, RestartedMemberWaitsUntilTheLostOneIsReplaced) {
   expect_recovery({7});
 }
 
+// Both returned disks have the root, but were evicted so that the restarted member could catch up.
+TEST_F(LastRootMemberTest, ReturnedDisksNeedNoOperatorAfterTheLastMemberIsDestroyed) {
+  start_three_servers();
+  write_blocks({0, 1}, 7);
+  holder_ = nullptr;
+  cluster_->stop_server(get_server(2));
+  Drives original_drives = empty_drives({0, 1});
+  cluster_->start_server(get_server(2));
+  ASSERT_TRUE(get_simulator().run_until([&] {
+    return std::ranges::count(get_table().find_group(record_.root_group_id)->members(),
+                              proto::GroupMember::IN_SYNC, &proto::GroupMember::state) == 1;
+  }));
+  cluster_->stop_server(get_server(2));
+  exchange_drives(original_drives);
+  empty_drives({2});
+
+  const Stamps stamps = read_on_new_host({0, 1});
+  EXPECT_THAT(stamps, ::testing::Each(7));
+  expect_at_most("operator_step_count", stamps.empty() ? 1 : 0, 0,
+                 ExpectedFailure{.regression_limit = 1});
+  abandon_nodes({"storage2"});
+  expect_recovery({7});
+}
+
 }  // namespace
 }  // namespace twinblk::stripe::testing
