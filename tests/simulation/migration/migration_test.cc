@@ -390,10 +390,15 @@ TEST_F(MigrationTest, WriteOfSourceUndoesCommit) {
   EXPECT_EQ(read_block(*owner, 0), 1);
 }
 
-TEST_F(MigrationTest, AbortReturnsVolumeFromDeadDestination) {
+TEST_F(MigrationTest, AbortReturnsVolumeFromDeadDestinationOnceTheSourceHasAClient) {
   start_prepared();
+  const std::string uri = show_volume().nbd_uri();
   ASSERT_OK(commit_migration());
   cluster->crash_node(*destination, CrashMode::kPowerLoss);
+  EXPECT_THAT(std::string(abort_migration().get_message()), HasSubstr("no guest is connected"));
+  ASSERT_TRUE(cluster->get_sockets().start_client(
+      uri.substr(uri.find('=') + 1),
+      [](EventLoop& loop, BlockVolume& /*volume*/) { return loop.sleep_for(1h); }));
   Future<Result<int>> read = get_guest(*owner).read_block(0);
   ASSERT_OK(abort_migration());
   EXPECT_EQ(*run_operation(std::move(read)), 1);

@@ -69,6 +69,8 @@ Future<Status> SimulatedMigration::settle_migration(Duration timeout) {
   const bool is_late_commit_possible = volume_.is_late_commit_possible();
   admin::v1::AbortMigrationRequest request;
   request.set_name(volume_.name_);
+  // A simulated guest has no connection that the source could report.
+  request.set_force(true);
   auto call =
       volume_.cluster_.call_manager_with_retries(&Manager::abort_migration, request, timeout);
   const Status status = get_status(co_await call);
