@@ -5,6 +5,7 @@
 
 #include "backend/node/repair/row_repair.h"
 #include "base/probe.h"
+#include "proto/stripe_repair.pb.h"
 
 namespace twinblk::stripe {
 namespace {
@@ -22,6 +23,11 @@ constexpr Duration kMaxExclusionInterval = 30s;
 constexpr std::size_t kExclusionBatchSize = 256;
 // Under load a group's digests often differ, so listing may take only a small share of the time.
 constexpr Duration kListingIntervalPerEntry = 20us;
+// The managers expect a missing unit's report after two rounds, so a difference is sampled again
+// within its round.
+constexpr int kMaxSampleCount = 8;
+constexpr Duration kSampleInterval = 8ms;
+constexpr Duration kSamplingTimeout = 100ms;
 
 MemberMask select_members(const UnitGroup& group, proto::GroupMember::State state) {
   MemberMask members = 0;
@@ -61,13 +67,18 @@ std::uint64_t MemberRepair::count_unusable_units() const {
   return count;
 }
 
-bool MemberRepair::needs_listing(const Digests& digests) const {
-  const GroupSummary& own = get_group_summary(context_.drive, group_.id);
+bool MemberRepair::is_listing_incomplete() const {
   const bool has_new_member = (answering_members_ & ~listed_members_) != 0;
-  if (is_listing_outdated_ || count_unusable_units() != known_unusable_count_ ||
-      (has_new_member && (needs_fenced_listing() || !entries_.empty()))) {
-    return true;
-  }
+  return is_listing_outdated_ || count_unusable_units() != known_unusable_count_ ||
+         (has_new_member && (needs_fenced_listing() || !entries_.empty()));
+}
+
+bool MemberRepair::is_difference_known(std::size_t member_index, std::uint64_t digest) const {
+  const std::uint64_t difference = digest - get_group_summary(context_.drive, group_.id).digest;
+  return difference == known_differences_[member_index] || (difference == 0 && entries_.empty());
+}
+
+MemberMask MemberRepair::find_differing_members(const Digests& digests) const {
   // Joining and outgoing members always differ, so they count only if the others are too few.
   MemberMask members = select_members(group_, proto::GroupMember::IN_SYNC) | MemberMask{1}
                                                                                  << own_index_;
@@ -76,15 +87,55 @@ bool MemberRepair::needs_listing(const Digests& digests) const {
     members = answering_members_;
   }
   for (std::size_t index = 0; index < group_.members.size(); ++index) {
-    if (index == own_index_ || (members >> index & 1) == 0) {
-      continue;
-    }
-    const std::uint64_t difference = *digests[index] - own.digest;
-    if (difference != known_differences_[index] && (difference != 0 || !entries_.empty())) {
-      return true;
+    if ((members >> index & 1) != 0 &&
+        (index == own_index_ || is_difference_known(index, *digests[index]))) {
+      members &= ~(MemberMask{1} << index);
     }
   }
-  return false;
+  return members;
+}
+
+// A missing unit changes every later sample, so one with the known difference rules it out.
+Future<bool> MemberRepair::check_difference_repeats(std::size_t member_index) {
+  ServerContext& server = context_.server;
+  const DriveId drive_id = group_.members[member_index].drive_id;
+  proto::GetGroupDigestsRequest request;
+  auto& member = *request.add_members();
+  member.set_drive_id(to_integer(drive_id));
+  member.set_group_id(to_integer(group_.id));
+  const CallOptions options{.timeout = 1s};
+  for (int count = 0; count < kMaxSampleCount; ++count) {
+    co_await server.loop.sleep_for(kSampleInterval);
+    if (server.groups.find_drive(drive_id) == nullptr) {
+      break;
+    }
+    auto call = server.rpc_client.call<proto::GetGroupDigestsResponse>(
+        server.groups.get_endpoint(drive_id), request, options);
+    const Result<Message<proto::GetGroupDigestsResponse>> response = co_await call;
+    if (response.is_ok() && response->body.digests_size() == 1 &&
+        response->body.digests(0).is_available() &&
+        is_difference_known(member_index, response->body.digests(0).digest())) {
+      co_return false;
+    }
+  }
+  co_return true;
+}
+
+Future<bool> MemberRepair::check_differences_repeat(MemberMask members) {
+  Future<> timer = context_.server.loop.sleep_for(kSamplingTimeout);
+  std::vector<Future<bool>> checks;
+  for (std::size_t index = 0; index < group_.members.size(); ++index) {
+    if ((members >> index & 1) != 0) {
+      checks.push_back(check_difference_repeats(index));
+    }
+  }
+  for (Future<bool>& check : checks) {
+    co_await wait_for_any(check, timer);
+    if (!check.is_ready() || check.get_value()) {
+      co_return true;
+    }
+  }
+  co_return false;
 }
 
 void MemberRepair::compare_digests(const Digests& digests) {
@@ -100,16 +151,23 @@ void MemberRepair::compare_digests(const Digests& digests) {
   for (auto entry = entries_.begin(); queue_.empty() && entry != entries_.end();) {
     erase_if_resolved(entry++);
   }
-  const bool is_different = needs_listing(digests);
+  const MemberMask differing_members = find_differing_members(digests);
+  const bool is_different = is_listing_incomplete() || differing_members != 0;
   is_compared_ |= is_covered && !is_different;
   // The queued rebuilds finish first, unless a source has failed.
   const bool is_due = (context_.server.loop.get_time() >= next_listing_time_ &&
                        (queue_.empty() || is_listing_outdated_)) ||
                       (is_covered && !is_compared_);
-  update_ = update_missing_units(is_different && is_due);
+  update_ = update_missing_units(is_different && is_due,
+                                 is_compared_ && !is_listing_incomplete() ? differing_members : 0);
 }
 
-Future<> MemberRepair::update_missing_units(bool lists_members) {
+Future<> MemberRepair::update_missing_units(bool lists_members, MemberMask doubtful_members) {
+  const TimePoint start_time = context_.server.loop.get_time();
+  if (lists_members && doubtful_members != 0) {
+    lists_members = co_await check_differences_repeat(doubtful_members);
+  }
+  const Duration delay = context_.server.loop.get_time() - start_time;
   if (lists_members) {
     const Semaphore::Permit permit = co_await context_.listings.acquire();
     COUNT_PROBE("repair.group_listed");
@@ -120,12 +178,12 @@ Future<> MemberRepair::update_missing_units(bool lists_members) {
       is_listing_outdated_ = true;
       co_return;
     }
-    apply_listing(*std::move(listing));
+    apply_listing(*std::move(listing), delay);
   }
   co_await check_exclusions();
 }
 
-void MemberRepair::apply_listing(GroupListing listing) {
+void MemberRepair::apply_listing(GroupListing listing, Duration delay) {
   const TimePoint now = context_.server.loop.get_time();
   next_listing_time_ =
       now + kListingIntervalPerEntry * static_cast<std::int64_t>(listing.entry_count);
@@ -141,7 +199,7 @@ void MemberRepair::apply_listing(GroupListing listing) {
   for (const auto& [id, unit] : listing.missing_units) {
     known_unusable_count_ += unit.is_unusable() ? 1 : 0;
     auto previous = previous_entries.extract(id);
-    Entry entry = previous ? previous.mapped() : Entry{.discovery_time = now};
+    Entry entry = previous ? previous.mapped() : Entry{.discovery_time = now - delay};
     if (entry.stage == Stage::kQueued || (unit.sources & ~entry.unit.sources) != 0) {
       entry.next_check_time = now;
     }

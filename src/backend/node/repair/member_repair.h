@@ -37,7 +37,8 @@ class MemberRepair {
 
   const UnitGroup& get_group() const { return group_; }
 
-  // Starts a listing if the members' digests show a difference that the previous one did not.
+  // Starts a listing if the members' digests show a difference that the previous one did not,
+  // and that is not only a stripe in transit.
   void compare_digests(const Digests& digests);
   // After a pause, this member may have been skipped for long.
   void require_comparison() { is_compared_ = false; }
@@ -84,7 +85,13 @@ class MemberRepair {
 
   // The stored units that are damaged or have another index.
   std::uint64_t count_unusable_units() const;
-  bool needs_listing(const Digests& digests) const;
+  // True if it needs a listing whatever the digests show.
+  bool is_listing_incomplete() const;
+  bool is_difference_known(std::size_t member_index, std::uint64_t digest) const;
+  MemberMask find_differing_members(const Digests& digests) const;
+  Future<bool> check_difference_repeats(std::size_t member_index);
+  // False if each of the members soon shows its known difference again.
+  Future<bool> check_differences_repeat(MemberMask members);
   // Negative if the unit cannot be obtained from the members that answer.
   int compute_margin(const MissingUnit& unit) const;
   // The sources with which decoding by rows may repair a unit of negative margin, or none.
@@ -93,8 +100,10 @@ class MemberRepair {
   bool are_silent_members_in_one_rack() const;
   // Erases the entry, and returns true, if the unit has arrived or its stripe was deleted.
   bool erase_if_resolved(Entries::iterator entry);
-  Future<> update_missing_units(bool lists_members);
-  void apply_listing(GroupListing listing);
+  // It omits the listing if `doubtful_members` are its only reason and their differences end.
+  Future<> update_missing_units(bool lists_members, MemberMask doubtful_members);
+  // The listing began `delay` after the comparison.
+  void apply_listing(GroupListing listing, Duration delay);
   Future<> check_exclusions();
   Future<> compare_outgoing_units(StripeId id);
   Future<> check_references(std::vector<StripeId> ids);

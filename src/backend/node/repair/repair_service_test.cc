@@ -230,6 +230,48 @@ TEST_P(RepairCodeTest, WritesAndDeletionsCauseNoAlarmAndIdleMembersListNothing) 
   EXPECT_EQ(get_probe_counter("repair.group_listed"), listing_count);
 }
 
+// A stripe is in transit to node 1 for a third of the time.
+class BusyGroupTest : public RepairTest {
+ protected:
+  void SetUp() override {
+    start_nodes(11, 6);
+    add_group(kWideCode);
+    first_id_ = write_stripe(32).pointer.id;
+    simulator_.run_for(2s);
+    nodes_[1].drive.latency = 5ms;
+  }
+
+  void write_next_stripe() {
+    write_stripe(32);
+    simulator_.run_for(1ms * static_cast<int>(loop_.generate_random() % 20));
+  }
+
+  StripeId first_id_;
+};
+
+TEST_F(BusyGroupTest, StripesInTransitRarelyCauseAListing) {
+  const std::uint64_t listing_count = get_probe_counter("repair.group_listed");
+  const Duration end_time = simulator_.get_elapsed_time() + 10s;
+  while (simulator_.get_elapsed_time() < end_time) {
+    write_next_stripe();
+  }
+  EXPECT_LE(get_probe_counter("repair.group_listed") - listing_count, 2U);
+}
+
+// ComparisonTracker relies on that limit.
+TEST_F(BusyGroupTest, MissingUnitIsReportedAfterTwoRounds) {
+  for (int count = 0; count < 10; ++count) {
+    nodes_[0].drive.erase_unit(first_id_);
+    const Duration deadline = simulator_.get_elapsed_time() + 1200ms;
+    while (is_caught_up(0) && !nodes_[0].drive.find_unit(first_id_)) {
+      ASSERT_LT(simulator_.get_elapsed_time(), deadline);
+      write_next_stripe();
+    }
+    ASSERT_TRUE(wait_until_caught_up(0));
+    simulator_.run_for(1ms * static_cast<int>(loop_.generate_random() % 500));
+  }
+}
+
 // Counterexample 11. Node 1 remembers the deletion, and node 2 has only the sweep's evidence.
 TEST_P(RepairCodeTest, UnitThatMissedItsDeletionIsNeitherReportedNorCopied) {
   const WrittenStripe stripe = write_stripe(40);
