@@ -90,8 +90,9 @@ Future<Status> commit_attachment(Operation& operation, proto::VolumeView& view, 
   co_return Status();
 }
 
-// Selects the shard of `host` with the least paid rate, owned or mirrored. The multiple of the
-// shard count spreads volumes on hosts that have another count.
+// Selects the shard of `host` with the least paid rate, owned or mirrored. The key is permanent,
+// so the id breaks ties: volumes that each start on an idle host may later share one. The multiple
+// of the shard count spreads volumes on hosts that have another count.
 std::uint32_t choose_shard_key(const MetadataCache& cache, const proto::NodeRecord& host,
                                std::uint64_t volume_id) {
   std::vector<std::uint64_t> shard_iops(static_cast<std::size_t>(host.shards_size()));
@@ -99,10 +100,14 @@ std::uint32_t choose_shard_key(const MetadataCache& cache, const proto::NodeReco
     const proto::VolumeRecord& other = *cache.find_volume(other_id);
     shard_iops[get_shard_index(host, other)] += other.paid_iops();
   }
-  const auto index =
+  const std::size_t shard_count = shard_iops.size();
+  const auto first = shard_iops.begin() + static_cast<std::ptrdiff_t>(volume_id % shard_count);
+  std::ranges::rotate(shard_iops, first);
+  const auto offset =
       static_cast<std::size_t>(std::ranges::min_element(shard_iops) - shard_iops.begin());
-  return static_cast<std::uint32_t>(index +
-                                    shard_iops.size() * (volume_id % kShardKeyMultipleCount));
+  return static_cast<std::uint32_t>((volume_id + offset) % shard_count +
+                                    shard_count *
+                                        (volume_id / shard_count % kShardKeyMultipleCount));
 }
 
 // Assigns the shard key of a volume that no host has known.
