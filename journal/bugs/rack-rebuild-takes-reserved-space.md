@@ -15,4 +15,7 @@ Another tester (a model; part: core) showed that with `waiting_data_reports_fals
 
 **Not tried.** The hosts' own estimates could enforce a limit through `margin_bytes`, but that also decides whether discards may write partial blocks.
 
+**Rejected by reasoning.** Repair could leave the waiting bytes free, since the servers learn the margin with the group table. But a refused volume waits for ever, and its dirty data, which has two copies,
+would then keep stripes without redundancy. That weakens B11 to fix a bug that loses no data.
+
 **Test.** `WaitingDataRebuildTest.RebuildOfARackLeavesSpaceForAHostThatCannotDestage` is the expected failure.

@@ -13,8 +13,8 @@
 
 **Tests.** `WaitingDataTest.RestartedManagerKeeps*`, `HostThatRestartsInAFullCluster*` and `WaitingSnapshotTest` failed without their parts. Only the script covers the slow link.
 
-**The script's host restart still fails**, because it precedes the first survey, so there is no previous report (`HostThatRestartsBeforeTheFirstSurvey*`, an expected failure). The holder could report
-the size of its own log copy as dirty bytes. That was not coded, since the health and the planned stop decide by that field, and a holder may have no copy.
+**The script's host restart** precedes the first survey, so there is no previous report. [The sizes of the log's copies](waiting-dirty-data-does-not-fit.md) now replace it,
+unless the cluster fills before the first survey (`HostThatRestartsBeforeTheFirstSurvey*`, an expected failure).
 
 **Cost.** Above 60%, the shares also leave out most dirty data that is being destaged. A refused volume keeps its last reserve until it is deleted.
 

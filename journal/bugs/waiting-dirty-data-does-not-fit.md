@@ -13,9 +13,17 @@ survey to the margin. A silent host counts with its last report. Data that is be
 **Not chosen.** A fixed margin for all hosts' dirty limits needs no survey, but would withhold that space always, and exceed a small cluster. Restarting a waiting commit
 with the later discard helps only if that discard covers the dirty blocks themselves.
 
-**What remains.** A manager knows nothing of hosts that have been down since its start or since a fill of 60%. While no manager runs, an idle host keeps its old share
-although another fills the cluster (the script's `--managers`). The volume then waits until another one frees space or a drive is added.
+**Two later fixes.** A manager knew nothing of a holder that had been down or recovering since the manager's start or since a fill of 60%. Each host shard now reports the size of every
+volume's records in its log, in a field of its own, because the health and the planned stop decide by `dirty_bytes`. A volume whose holder reports nothing counts with the largest copy. That size
+includes a page for each record, so it overstates small writes up to twofold.
 
-**Test.** `WaitingDataTest.OtherVolumesLeaveSpaceForAHostThatCannotDestage` fails without the fix. `IdleHostAdmitsOnlyWhatFitsWhileNoManagerRuns` is an expected failure.
+While no manager ran, an idle host kept its old share although another filled the cluster. Such a host already asks one random storage server a second for the group table. The answer now has the
+free bytes of that server's drives, which lower the host's share like those in the response to a write. Peers of earlier releases ignore both fields.
+
+**What remains.** A cluster that goes from 60% to full within about a second outruns the first survey and the hosts' polls (`HostThatRestartsBeforeTheFirstSurvey*`, an expected failure). I had
+blamed that test's failure on the missing report. One server a second is a small sample of a large cluster: an idle host learns of only a part of the space that others use while no manager runs. A volume whose copies are all on silent
+hosts is still unknown to a new manager. The volume then waits until another one frees space or a drive is added.
+
+**Tests.** `WaitingDataTest.OtherVolumesLeaveSpaceForAHostThatCannotDestage`, `HostThatRecoversWhileTheClusterFillsKeepsItsSpace` and `IdleHostAdmitsOnlyWhatFitsWhileNoManagerRuns` each fail without their fix.
 
 **Cost.** Above 60%, each manager asks 50 host shards a second for a report.

@@ -63,6 +63,8 @@ of such a host's volumes, instead of 2.1.
 With that, one run on a busy machine, after 45 s of load, served 53,300. The thread sent 463 MB/s, received 157 and was still saturated.
 The garbage takes about 40 s to reach its limit, so **a run with a shorter warm-up pays for little collection** and is not in steady state.
 
+That deferral was later replaced by [an allowance for each volume](garbage-allowance.md).
+
 ## Fair slices
 
 The guess was that an overloaded host lacked only CPU time. Temporary timers around each commit showed that the time also went to the wrong

@@ -195,10 +195,8 @@ Result<std::shared_ptr<HostBackend>> connect_host_to_backend(const ShardedNodeCo
   reserve_thread_heap(reserve_bytes);
   auto network = create_tls_network(loop, config.tls);
   RETURN_IF_ERROR(network);
-  return connect_to_backend(
-      loop, std::move(*network), config.managers,
-      {.get_busy_duration = [&loop] { return loop.get_reactor()->get_statistics().busy_duration; },
-       .max_leaf_cache_bytes = leaf_cache_bytes});
+  return connect_to_backend(loop, std::move(*network), config.managers,
+                            {.max_leaf_cache_bytes = leaf_cache_bytes});
 }
 
 Status start_back_threads(const HostConfig& config, const ShardThreadOptions& options,

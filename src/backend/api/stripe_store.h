@@ -44,8 +44,7 @@ struct StoredStripe {
 struct StorePolicy {
   ErasureCode usual_code;                  // Of a full stripe that is written now.
   std::uint32_t min_coded_page_count = 0;  // Smaller stripes are replicated.
-  double garbage_allowance = 0.5;          // Dead pages for each live page of a busy volume.
-  bool is_within_paid_rate = false;        // True of the volume's recent destage.
+  double garbage_allowance = 0.5;          // Dead pages for each live page of the busiest volumes.
   bool lacks_space = false;   // Each group of usual_code has a member without space for a stripe.
   bool is_full = false;       // The hosts admit only discards.
   bool is_exhausted = false;  // Half of the space that remained then is used as well.
@@ -118,6 +117,9 @@ class StripeStore {
   // The caller has positive evidence (B7). It makes one attempt; a drive that misses it deletes
   // its units by a later checkpoint.
   virtual Future<> delete_stripes(std::vector<StripePointer> stripes) = 0;
+
+  // While destage waits for collection or a checkpoint, their traffic does not yield to it.
+  virtual void set_destage_waiting(bool /*is_waiting*/) {}
 
   virtual StorePolicy get_policy() const = 0;
   // Describes `group_id` for a write of `page_count` pages or, if it is zero, the best group of the

@@ -195,6 +195,7 @@ class HeldVolume final : public CommittingVolume {
     state.is_space_exhausted = clients_.groups.get_space().is_exhausted;
     if (const VolumeUsage usage = volume_->get_usage(); usage.is_known) {
       state.live_bytes = usage.live_bytes;
+      state.has_retained_garbage = usage.has_retained_garbage;
     }
     const proto::Root& root = volume_->get_root();
     state.key_id = root.key_id();

@@ -5,7 +5,6 @@
 
 #include "backend/attachment/held_volume.h"
 #include "backend/layers/snapshot_opener.h"
-#include "backend/volume/maintenance/collection_throttle.h"
 #include "backend/volume/map/map_memory.h"
 #include "metadata/lease/capability_fetcher.h"
 #include "metadata/placement/group_cache.h"
@@ -22,12 +21,7 @@ class ConnectedBackend final : public HostBackend {
         rpc_client_(loop, *network_),
         manager_client_(loop, rpc_client_, std::move(managers)),
         capability_fetcher_(loop, rpc_client_, manager_client_),
-        stripe_options_(std::move(stripe_options)) {
-    if (stripe_options_.get_busy_duration) {
-      collection_throttle_ = std::make_shared<stripe::CollectionThrottle>(
-          stripe_options_.get_busy_duration, loop.get_time());
-    }
-  }
+        stripe_options_(stripe_options) {}
 
   void store_capability(const proto::SignedCapability& capability) override {
     rpc_client_.get_capabilities().store_capability(capability);
@@ -43,7 +37,6 @@ class ConnectedBackend final : public HostBackend {
         {.volume_id = volume_id,
          .epoch = epoch,
          .memory = map_memory_,
-         .collection_throttle = collection_throttle_,
          .stripe_data_page_count = stripe_options_.stripe_data_page_count});
   }
 
@@ -62,9 +55,7 @@ class ConnectedBackend final : public HostBackend {
     if (!groups_) {
       groups_ = stripe::create_group_directory(loop_, rpc_client_, manager_client_);
       stripe_client_.emplace(loop_, rpc_client_, *groups_);
-      if (stripe_options_.get_busy_duration) {
-        stripe_client_->enable_slice_scheduler();
-      }
+      stripe_client_->enable_slice_scheduler();
       map_memory_ = std::make_shared<stripe::MapMemory>(stripe_options_.map_memory_bytes,
                                                         stripe_options_.max_leaf_cache_bytes);
       legacy_client_ = conversion::create_legacy_client(loop_, rpc_client_, manager_client_);
@@ -80,7 +71,6 @@ class ConnectedBackend final : public HostBackend {
   ManagerClient manager_client_;
   CapabilityFetcher capability_fetcher_;
   StripeBackendOptions stripe_options_;
-  std::shared_ptr<stripe::CollectionThrottle> collection_throttle_;
   // These exist from the first stripe volume on.
   std::unique_ptr<stripe::GroupDirectory> groups_;
   std::optional<stripe::StripeClient> stripe_client_;
@@ -95,7 +85,7 @@ std::shared_ptr<HostBackend> connect_to_backend(EventLoop& loop, std::shared_ptr
                                                 std::vector<Endpoint> managers,
                                                 StripeBackendOptions stripe_options) {
   return std::make_shared<ConnectedBackend>(loop, std::move(network), std::move(managers),
-                                            std::move(stripe_options));
+                                            stripe_options);
 }
 
 }  // namespace twinblk

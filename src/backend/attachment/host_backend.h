@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <memory>
 #include <vector>
 
@@ -16,9 +15,6 @@ struct StripeBackendOptions {
   std::uint64_t map_memory_bytes = kGiB;
   // Simulations lower it, to reach collection and checkpoints with little data.
   std::uint32_t stripe_data_page_count = 1024;
-  // Returns the total time that the thread has worked. Without it, CPU time counts as unlimited:
-  // collection never waits for it, and it is not divided among the volumes.
-  std::function<Duration()> get_busy_duration;
   // Limits the part of `map_memory_bytes` that caches the leaves of maps.
   std::uint64_t max_leaf_cache_bytes = UINT64_MAX;
 };

@@ -11,13 +11,8 @@ constexpr double kBlocksPerPaidIo = static_cast<double>(kPaidIoBytes) / kBlockSi
 constexpr double kMinWriteFraction = 0.5;
 // About one round of collection.
 constexpr double kMaxUnusedCost = 8192;
-// Destage within the paid rate may be this far ahead of it, as a commit of older writes is.
-constexpr Duration kMaxPaidBurst = std::chrono::seconds(10);
 // On a queued path, maintenance keeps this part of what remains without its factor.
 constexpr double kQueuedPathFraction = 0.5;
-// Urgent destage that writes nothing for so long probably waits for maintenance. On a queued path,
-// the update of the root between two commits can take nearly as long.
-constexpr Duration kMaxDestageGap = std::chrono::milliseconds(400);
 
 qos::RequestTag mark_as_maintenance(qos::RequestTag tag) {
   tag.slack = tag.latency_budget = qos::kMaxSlack;
@@ -53,11 +48,9 @@ void StorePacer::update_maintenance_rate() {
 
 // Maintenance gives up its factor before the divisor reaches one that costs any guest its rate. A
 // link or a CPU has no divisor, so there a queue is the signal.
-qos::Congestion StorePacer::adjust_for_maintenance(qos::Congestion congestion) {
-  const TimePoint now = loop_.get_time();
-  destage_time_ = guest_.write_page_count > 0 ? now : destage_time_;
+qos::Congestion StorePacer::adjust_for_maintenance(qos::Congestion congestion) const {
   const bool should_yield =
-      congestion.is_path_queued && rate_.is_destage_urgent && now - destage_time_ <= kMaxDestageGap;
+      congestion.is_path_queued && rate_.is_destage_urgent && !is_destage_waiting_;
   const double factor = qos::get_tuning().pacing.maintenance_factor;
   congestion.reservation_divisor *=
       should_yield
@@ -92,22 +85,12 @@ void StorePacer::record_destage(std::span<const Extent> extents) {
   if (block_count == 0) {
     return;
   }
-  const TimePoint now = loop_.get_time();
-  const Duration paid_duration =
-      Duration(std::chrono::seconds(paid_io_count)) /
-      std::max<std::int64_t>(static_cast<std::int64_t>(rate_.paid_iops), 1);
-  destage_paid_time_ =
-      std::min(std::max(destage_paid_time_, now) + paid_duration, now + 2 * kMaxPaidBurst);
   sampled_block_count_ = std::min<std::uint64_t>(sampled_block_count_, kMaxStripePageCount);
   const double io_count = paid_ios_per_block_ * static_cast<double>(sampled_block_count_) +
                           static_cast<double>(paid_io_count);
   sampled_block_count_ += block_count;
   paid_ios_per_block_ = io_count / static_cast<double>(sampled_block_count_);
   update_maintenance_rate();
-}
-
-bool StorePacer::is_destage_within_paid_rate() const {
-  return destage_paid_time_ <= loop_.get_time() + kMaxPaidBurst;
 }
 
 StorePacer::GuestRead::GuestRead(StorePacer& pacer, BlockRange range)
@@ -166,7 +149,6 @@ Future<qos::RequestTag> StorePacer::pay_for_write(Traffic traffic, std::uint64_t
   congestion.price *= device_cost / cost;
   const qos::RequestTag tag = co_await charge_in_steps(guest_.pacer, cost, congestion);
   sent_page_count_ += page_count;
-  destage_time_ = loop_.get_time();
   co_return tag;
 }
 

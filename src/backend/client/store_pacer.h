@@ -61,6 +61,8 @@ class StorePacer {
 
   // States what the guest paid for blocks that destage is about to write.
   void record_destage(std::span<const Extent> extents);
+  // While destage waits for collection or a checkpoint, those do not yield to it.
+  void set_destage_waiting(bool is_waiting) { is_destage_waiting_ = is_waiting; }
   // Restarts the count of sent blocks.
   void begin_commit(Sequence sequence);
 
@@ -74,12 +76,11 @@ class StorePacer {
                                                    qos::Congestion congestion);
   qos::RequestTag charge_read(Traffic traffic, std::uint64_t cost, qos::Congestion congestion);
 
-  bool is_destage_within_paid_rate() const;
   BackendThrottling describe_throttling(const qos::CongestionTable& congestion) const;
 
  private:
   void update_maintenance_rate();
-  qos::Congestion adjust_for_maintenance(qos::Congestion congestion);
+  qos::Congestion adjust_for_maintenance(qos::Congestion congestion) const;
   Future<qos::RequestTag> charge_in_steps(qos::VolumePacer& pacer, double cost,
                                           qos::Congestion congestion);
   Future<> pay_for_overhead(double cost, qos::Congestion congestion);
@@ -92,14 +93,13 @@ class StorePacer {
   double paid_ios_per_block_ = static_cast<double>(kBlockSize) / kPaidIoBytes;  // A recent mean.
   std::uint64_t sampled_block_count_ = 0;
   qos::RateMeter read_meter_{std::chrono::seconds(2)};  // The guest's, in paid I/Os.
-  TimePoint destage_paid_time_;  // When the paid rate will have covered the destage so far.
   // A write below 16 KiB leaves a part of its paid I/O unused, which maintenance may spend.
   double unused_cost_ = 0;
   // The paid I/Os of the guest's outstanding reads, and the part that no request has used yet.
   std::uint64_t guest_read_cost_ = 0;
   std::uint64_t unused_read_cost_ = 0;
   Sequence commit_sequence_{};
-  TimePoint destage_time_;  // When destage last had a write in progress.
+  bool is_destage_waiting_ = false;
   std::uint64_t sent_page_count_ = 0;
   Semaphore overhead_order_{1};
   Semaphore maintenance_read_order_{1};

@@ -57,6 +57,9 @@ class VolumeStore final : public PacedStripeStore {
     return confirm_stripe_units(client_, stripe);
   }
   Future<> delete_stripes(std::vector<StripePointer> stripes) override;
+  void set_destage_waiting(bool is_waiting) override {
+    store_->pacing->set_destage_waiting(is_waiting);
+  }
   StorePolicy get_policy() const override;
   std::optional<RelocationTarget> find_relocation_target(GroupId group_id,
                                                          std::uint32_t page_count) const override {
@@ -182,7 +185,6 @@ StorePolicy VolumeStore::get_policy() const {
   return {.usual_code = present_code_.code,
           .min_coded_page_count = get_min_coded_page_count(usual_code),
           .garbage_allowance = space.garbage_allowance,
-          .is_within_paid_rate = store_->pacing->is_destage_within_paid_rate(),
           .lacks_space = present_code_.lacks_space,
           .is_full = space.host_share_bytes == 0,
           .is_exhausted = space.is_exhausted};

@@ -163,7 +163,8 @@ class OpenStripeVolume final : public StripeVolume {
                       totals.data_raw_bytes + totals.map_raw_bytes,
                       context_.stripes.get_stripe_count(),
                       context_.tree ? context_.tree->snapshot_block_count * kBlockSize : 0,
-                      context_.tree != nullptr};
+                      context_.tree != nullptr,
+                      context_.garbage.has_retained_garbage()};
     const auto add_stripe = [&usage](const StoredStripe& stripe) {
       usage.stored_bytes += stripe.pointer.page_count * kBlockSize;
       usage.raw_bytes += stripe.code.get_raw_bytes(stripe.pointer.page_count);
@@ -320,7 +321,7 @@ class OpenStripeVolume final : public StripeVolume {
 
   Future<> stage_blocks(Extent extent) {
     for (std::uint64_t offset = 0; offset < extent.range.count;) {
-      while (context_.staging_credit.value_or(1) <= 0 && context_.failure.is_ok()) {
+      while (!context_.destage_throttle.has_credit() && context_.failure.is_ok()) {
         COUNT_PROBE("stripe_volume.delayed_staging");
         co_await context_.changed.wait();
       }
@@ -329,9 +330,7 @@ class OpenStripeVolume final : public StripeVolume {
           append_next_blocks(extent, offset, staging_generation_, batch, context_.staged);
       offset += count;
       context_.guest_block_count += count;
-      if (context_.staging_credit) {
-        *context_.staging_credit -= static_cast<std::int64_t>(count);
-      }
+      context_.destage_throttle.consume_credit(count);
       if (!batch.has_open_stripe()) {
         co_await batch.wait_for_capacity();
         co_await context_.loop.yield_to_requests();

@@ -18,14 +18,11 @@ namespace twinblk::stripe {
 class MapMemory;
 std::shared_ptr<MapMemory> create_map_memory(std::uint64_t budget_bytes);
 
-class CollectionThrottle;
-
 struct VolumeOptions {
   VolumeId volume_id{};
   Epoch epoch{};
   RootRequirement requirement;
   std::shared_ptr<MapMemory> memory;
-  std::shared_ptr<CollectionThrottle> collection_throttle;  // If null, no round waits.
   // Simulations lower it, to reach collection and checkpoints with little data.
   std::uint32_t stripe_data_page_count = 1024;
   // The period over which a volume counts as idle, and the longest delay of a checkpoint.
@@ -56,6 +53,8 @@ struct VolumeUsage {
   // The part of live_bytes that only snapshots see, as of the last checkpoint.
   std::uint64_t snapshot_bytes = 0;
   bool is_known = false;  // False until the map is loaded.
+  // The guest has written under this lease, and the garbage far exceeds that of an idle volume.
+  bool has_retained_garbage = false;
 };
 
 // A lease holder's access to a volume on the stripe backend, used by one thread. It checkpoints
@@ -126,9 +125,10 @@ class StripeVolume {
   // States that `version` is stored outside the storage nodes, which allows deletions (B7).
   virtual void record_anchor(RootVersion version) = 0;
 
-  // Collects down to the allowance of an idle volume, and completes when the removed stripes are
-  // deleted and a root names an anchored checkpoint that covers every stripe so far. The caller
-  // keeps anchoring commits meanwhile. Abandoning it is harmless.
+  // Collects down to the allowance of an idle volume, unless it has retained garbage and the
+  // cluster has enough space. It completes when the removed stripes are deleted and a root names an
+  // anchored checkpoint that covers every stripe so far. The caller keeps anchoring commits
+  // meanwhile. Abandoning it is harmless.
   virtual Future<Status> collect_before_release() = 0;
 
   // Rewrites the stripes of these groups in the background, unless the cluster is nearly full.

@@ -10,6 +10,8 @@
 #include <set>
 #include <vector>
 
+#include "backend/volume/maintenance/destage_throttle.h"
+#include "backend/volume/maintenance/garbage_budget.h"
 #include "backend/volume/map/map_memory.h"
 #include "backend/volume/map/map_tree.h"
 #include "backend/volume/map/snapshot_catalog.h"
@@ -120,8 +122,8 @@ struct VolumeContext {
   std::optional<RootVersion> applied_version;
   std::optional<BlockCipher> cipher;    // If present, relocation encrypts plaintext blocks.
   std::uint64_t guest_block_count = 0;  // Written since the volume was opened.
-  // While collection is behind, the blocks that may be staged before it frees more.
-  std::optional<std::int64_t> staging_credit;
+  GarbageBudget garbage{stripes.get_totals(), options.stripe_data_page_count};
+  DestageThrottle destage_throttle{changed, store};
 };
 
 }  // namespace twinblk::stripe

@@ -250,6 +250,8 @@ Future<Result<proto::UpdateLeaseRequest::Release>> RootSession::finish_work() {
   }
   const Status status = co_await volume_.collect_before_release();
   CO_RETURN_IF_ERROR(status);
+  // The release has waited for the anchor of its last checkpoint, so root_ reflects that.
+  release.set_has_retained_garbage(root_->has_retained_garbage);
   co_return release;
 }
 

@@ -271,6 +271,12 @@ VolumeRegistry::Reply<proto::HostReport> VolumeRegistry::handle_request(
   report.set_device_size_bytes(device_.get_size_bytes());
   if (const Result<WriteLog*> log = device_.get_log(); log.is_ok()) {
     report.set_log_cost_bytes((*log)->get_total_cost_bytes());
+    for (const VolumeId volume_id : (*log)->list_volumes()) {
+      if (const std::uint64_t cost_bytes = (*log)->get_cost_bytes(volume_id);
+          cost_bytes > 0 && request.body.volume_id() == 0) {
+        (*report.mutable_log_bytes())[to_integer(volume_id)] = cost_bytes;
+      }
+    }
   }
   for (const VolumeId volume_id : list_stored_volumes()) {
     VolumeController* controller = find_controller(volume_id);

@@ -7,6 +7,7 @@
 
 #include "manager/snapshots/snapshot_records.h"
 #include "manager/status/fleet_survey.h"
+#include "metadata/lease/lease_transitions.h"
 
 namespace twinblk {
 namespace {
@@ -47,6 +48,19 @@ std::optional<std::uint64_t> WaitingDataMonitor::estimate_waiting_bytes(bool is_
   return has_survey_result_ ? std::optional(waiting_bytes) : std::nullopt;
 }
 
+// A holder that is down or recovering reports nothing, but each copy of its log knows its size.
+void WaitingDataMonitor::record_log_sizes(const std::string& host, const proto::HostReport& report,
+                                          const std::set<std::uint64_t>& reported_ids) {
+  for (const auto& [volume_id, log_bytes] : report.log_bytes()) {
+    const proto::VolumeRecord* record = context_.cache.find_volume(volume_id);
+    if (record != nullptr && !record->fragments().empty() && !reported_ids.contains(volume_id) &&
+        list_volume_hosts(*record).contains(host)) {
+      std::uint64_t& dirty_bytes = volumes_[volume_id].dirty_bytes;
+      dirty_bytes = std::max(dirty_bytes, limit_dirty_bytes(context_, *record, log_bytes));
+    }
+  }
+}
+
 Future<> WaitingDataMonitor::survey_hosts() {
   std::set<ShardId> shards;
   for (const auto& [volume_id, volume] : context_.cache.get_volumes()) {
@@ -62,6 +76,7 @@ Future<> WaitingDataMonitor::survey_hosts() {
   for (auto& [volume_id, volume] : volumes_) {
     volume.recent_destaged_bytes = 0;
   }
+  std::set<std::uint64_t> reported_ids;
   for (const auto& [shard, host_report] : survey) {
     for (int index = 0; host_report.is_ok() && index < host_report->volumes_size(); ++index) {
       const proto::VolumeReport& report = host_report->volumes(index);
@@ -75,7 +90,13 @@ Future<> WaitingDataMonitor::survey_hosts() {
                    : std::min(entry->second.destaged_bytes, report.destaged_bytes());
         entry->second = {limit_dirty_bytes(context_, *record, report.dirty_bytes()),
                          report.destaged_bytes(), report.destaged_bytes() - previous_bytes};
+        reported_ids.insert(report.volume_id());
       }
+    }
+  }
+  for (const auto& [shard, host_report] : survey) {
+    if (host_report.is_ok()) {
+      record_log_sizes(shard.node_name, *host_report, reported_ids);
     }
   }
   has_survey_result_ = true;

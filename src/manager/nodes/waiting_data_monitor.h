@@ -3,13 +3,17 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
+#include <string>
 
 #include "manager/context.h"
+#include "proto/control.pb.h"
 
 namespace twinblk {
 
 // Finds the dirty data that hosts have admitted and have yet to destage, so that the other volumes
-// leave space for it (B8). A host that does not answer counts with its last report.
+// leave space for it (B8). A holder that does not answer counts with its last report, or with the
+// size of a copy of its log if that is larger.
 class WaitingDataMonitor {
  public:
   // `context` outlives it.
@@ -27,6 +31,9 @@ class WaitingDataMonitor {
   };
 
   Future<> survey_hosts();
+  // For the volumes that are not in `reported_ids`.
+  void record_log_sizes(const std::string& host, const proto::HostReport& report,
+                        const std::set<std::uint64_t>& reported_ids);
 
   ManagerContext& context_;
   std::map<std::uint64_t, DirtyVolume> volumes_;  // By volume id.

@@ -1,7 +1,6 @@
 #include "manager/placement/cluster_space.h"
 
 #include <algorithm>
-#include <cmath>
 #include <functional>
 #include <numeric>
 #include <vector>
@@ -12,11 +11,13 @@
 namespace twinblk::stripe {
 namespace {
 
-constexpr double kMaxGarbageAllowance = 0.5;
-constexpr double kMinGarbageAllowance = 0.1;
-// The allowance falls linearly between these fractions of the capacity.
-constexpr double kLowFill = 0.6;
-constexpr double kHighFill = 0.85;
+// The garbage allowance falls over this last part of the capacity above the margin.
+constexpr double kGarbageRampFraction = 1.0 / 8;
+// The range of the allowance for hosts that give the same one to all volumes.
+constexpr double kMinUniformAllowance = 0.1;
+constexpr double kMaxUniformAllowance = 0.5;
+constexpr double kScarceFill = 0.6;
+constexpr double kMaxRecodedFill = 0.85;
 // The shares are zero while this much is still free. A host admits 1 MiB for each volume until it
 // learns that. The partial blocks of discards may use half of it.
 constexpr double kMarginFraction = 1.0 / 64;
@@ -85,7 +86,7 @@ bool can_hold_recoded_data(const FleetView& view, ErasureCode current, ErasureCo
     }
   }
   return raw_bytes * current.data_count / current.get_unit_count() <=
-         kHighFill * capacity.compute_guest_bytes(next);
+         kMaxRecodedFill * capacity.compute_guest_bytes(next);
 }
 
 void SpaceTracker::update_space(const GroupTable& table, const FleetView& view,
@@ -120,9 +121,7 @@ void SpaceTracker::update_space(const GroupTable& table, const FleetView& view,
   }
   const double fill =
       1 - static_cast<double>(usual.available_bytes) / static_cast<double>(usual.capacity_bytes);
-  space.set_garbage_allowance(
-      std::lerp(kMaxGarbageAllowance, kMinGarbageAllowance,
-                std::clamp((fill - kLowFill) / (kHighFill - kLowFill), 0.0, 1.0)));
+  is_space_scarce_ = fill > kScarceFill;
   // Only a volume can use a share, so the margin of one applies before it exists.
   volume_count = std::max<std::size_t>(volume_count, 1);
   const auto capacity_bytes = static_cast<double>(replicated.capacity_bytes);
@@ -131,6 +130,13 @@ void SpaceTracker::update_space(const GroupTable& table, const FleetView& view,
       static_cast<std::uint64_t>(kMarginFraction * capacity_bytes +
                                  std::min(kMarginBytesPerVolume * static_cast<double>(volume_count),
                                           kMaxVolumeMarginFraction * capacity_bytes)));
+  space.set_garbage_ramp_bytes(static_cast<std::uint64_t>(kGarbageRampFraction * capacity_bytes) +
+                               1);
+  space.set_max_garbage_allowance(compute_garbage_allowance(
+      space, std::min(replicated.available_bytes,
+                      static_cast<std::uint64_t>(std::max(1 - fill, 0.0) * capacity_bytes))));
+  space.set_garbage_allowance(
+      std::max(kMinUniformAllowance, kMaxUniformAllowance * space.max_garbage_allowance()));
   space.set_host_fraction(kShareFraction /
                           static_cast<double>(std::max<std::size_t>(host_count, 1)));
   assign_host_share(space, replicated.available_bytes);
@@ -139,10 +145,6 @@ void SpaceTracker::update_space(const GroupTable& table, const FleetView& view,
   space.set_host_share_bytes(std::min(
       space.host_share_bytes(), static_cast<std::uint64_t>(space.host_fraction() * safe_bytes)));
   space_ = std::move(space);
-}
-
-bool SpaceTracker::is_space_scarce() const {
-  return space_ && space_->garbage_allowance() < kMaxGarbageAllowance;
 }
 
 std::uint64_t SpaceTracker::compute_group_bytes(

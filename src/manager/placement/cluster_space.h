@@ -26,8 +26,8 @@ class SpaceTracker {
   void forget_space() { space_.reset(); }
 
   const std::optional<proto::ClusterSpace>& get_space() const { return space_; }
-  // True once the cluster is so full that the garbage allowance falls.
-  bool is_space_scarce() const;
+  // True above a fill of 60%, garbage included.
+  bool is_space_scarce() const { return space_ && is_space_scarce_; }
 
  private:
   struct DriveSpace {
@@ -50,6 +50,7 @@ class SpaceTracker {
 
   std::map<DriveId, DriveSpace> drives_;  // As last reported.
   std::optional<proto::ClusterSpace> space_;
+  bool is_space_scarce_ = false;
 };
 
 // True if the stored data, taken to have the code `current`, fits on the drives that are not

@@ -207,10 +207,13 @@ TEST(SpaceTrackerTest, FullRackEndsAdmissionAndLowersTheGarbageAllowance) {
                          /*volume_count=*/1);
     return tracker.get_space().value_or(proto::ClusterSpace());
   };
-  EXPECT_DOUBLE_EQ(compute_space(0).garbage_allowance(), 0.5);
+  EXPECT_DOUBLE_EQ(compute_space(0.85).max_garbage_allowance(), 1);
+  EXPECT_DOUBLE_EQ(compute_space(0.85).garbage_allowance(), 0.5);
   EXPECT_GT(compute_space(0.9).host_share_bytes(), 0U);
   EXPECT_LT(4 * compute_space(0.9).host_share_bytes(), TestFleet::kDriveSizeBytes / 10);
-  EXPECT_DOUBLE_EQ(compute_space(0.9).garbage_allowance(), 0.1);
+  EXPECT_NEAR(compute_space(0.95).max_garbage_allowance(), 0.27, 0.01);
+  EXPECT_DOUBLE_EQ(compute_space(0.99).max_garbage_allowance(), 0.03);
+  EXPECT_DOUBLE_EQ(compute_space(0.99).garbage_allowance(), 0.1);
   EXPECT_EQ(compute_space(0.99).host_share_bytes(), 0U);
 }
 

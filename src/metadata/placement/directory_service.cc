@@ -44,6 +44,12 @@ class DirectoryService final : public ServerService {
     }
     Message<Update> response;
     response.body = cache_.get_table().make_update(request.body);
+    for (const auto& [drive_id, drive] : context_.drives) {
+      if (request.body.includes_available_bytes() && drive->get_failure().is_ok()) {
+        (*response.body.mutable_own_available_bytes())[to_integer(drive_id)] =
+            drive->get_available_bytes();
+      }
+    }
     co_return response;
   }
 

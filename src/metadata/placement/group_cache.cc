@@ -257,6 +257,10 @@ class PolledGroupCache final : public GroupCache {
     if (has_new_space || table_.get_version() != previous_version) {
       changed_.notify_all();
     }
+    // While no manager answers, only this tells an idle host that others fill the cluster (B8).
+    for (const auto& [drive_id, available_bytes] : update.own_available_bytes()) {
+      record_available_bytes(DriveId{drive_id}, available_bytes);
+    }
     return {};
   }
 

@@ -10,6 +10,8 @@ namespace {
 constexpr int kDivisionCount = 4;
 // Keeps the sum over all groups from overflowing, whatever a drive reports.
 constexpr double kMaxGroupUnitBytes = 0x1p46;
+// Collection then copies about 16 blocks for each one that it frees.
+constexpr double kMinGarbageAllowance = 0.03;
 
 }  // namespace
 
@@ -95,6 +97,13 @@ void assign_host_share(proto::ClusterSpace& space, std::uint64_t guest_bytes) {
   space.set_host_share_bytes(
       static_cast<std::uint64_t>(space.host_fraction() * static_cast<double>(shared_bytes)));
   space.set_is_exhausted(guest_bytes < space.margin_bytes() / 2);
+}
+
+double compute_garbage_allowance(const proto::ClusterSpace& space, std::uint64_t guest_bytes) {
+  const double spare_bytes =
+      static_cast<double>(guest_bytes) - static_cast<double>(space.margin_bytes());
+  return std::clamp(spare_bytes / static_cast<double>(space.garbage_ramp_bytes()),
+                    kMinGarbageAllowance, 1.0);
 }
 
 }  // namespace twinblk::stripe

@@ -61,4 +61,7 @@ class GroupSpace {
 // `guest_bytes` fit into the replicated groups.
 void assign_host_share(proto::ClusterSpace& space, std::uint64_t guest_bytes);
 
+// Returns ClusterSpace.max_garbage_allowance for the margin and the nonzero ramp of `space`.
+double compute_garbage_allowance(const proto::ClusterSpace& space, std::uint64_t guest_bytes);
+
 }  // namespace twinblk::stripe

@@ -20,8 +20,10 @@ bool SpaceEstimate::apply_report(const proto::ClusterSpace& report, const GroupT
   reported_share_bytes_ = std::min(report.host_share_bytes(), kUnreportedShareBytes);
   table_ = &table;
   is_reported_exhausted_ = report.is_exhausted();
-  if (is_fraction(report.garbage_allowance())) {
-    space_.garbage_allowance = report.garbage_allowance();
+  const double allowance = report.max_garbage_allowance() > 0 ? report.max_garbage_allowance()
+                                                              : report.garbage_allowance();
+  if (is_fraction(allowance)) {
+    reported_garbage_allowance_ = allowance;
   }
   if (report.drive_ids_size() == 0 || report.drive_ids_size() != report.available_bytes_size() ||
       !is_fraction(report.host_fraction())) {
@@ -29,6 +31,7 @@ bool SpaceEstimate::apply_report(const proto::ClusterSpace& report, const GroupT
   }
   local_space_.set_host_fraction(report.host_fraction());
   local_space_.set_margin_bytes(report.margin_bytes());
+  local_space_.set_garbage_ramp_bytes(report.garbage_ramp_bytes());
   listed_share_bytes_ = reported_share_bytes_;
   used_bytes_ = 0;
   groups_.reset();
@@ -83,10 +86,16 @@ bool SpaceEstimate::update_share() {
   }
   std::uint64_t share_bytes = reported_share_bytes_;
   bool is_exhausted = is_reported_exhausted_;
+  space_.garbage_allowance = reported_garbage_allowance_;
   if (groups_ && groups_->has_groups()) {
     assign_host_share(local_space_, groups_->get_guest_bytes());
     share_bytes = std::min(share_bytes, local_space_.host_share_bytes());
     is_exhausted |= local_space_.is_exhausted();
+    if (local_space_.garbage_ramp_bytes() > 0) {
+      space_.garbage_allowance =
+          std::min(space_.garbage_allowance,
+                   compute_garbage_allowance(local_space_, groups_->get_guest_bytes()));
+    }
   }
   const auto [low, high] = std::minmax(share_bytes, space_.host_share_bytes);
   if (high - low <= low / kShareToleranceDivisor && is_exhausted == space_.is_exhausted) {

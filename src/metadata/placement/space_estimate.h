@@ -15,8 +15,8 @@ namespace twinblk::stripe {
 // reports, and any writer while the managers are down. It performs no I/O.
 class SpaceEstimate {
  public:
-  // Both return true if get_space() changed. It ignores small changes of the share. `table`
-  // stays valid until the next report.
+  // Both return true if get_space() changed. It ignores small changes of the share, and those
+  // of the garbage allowance. `table` stays valid until the next report.
   bool apply_report(const proto::ClusterSpace& report, const GroupTable& table, TimePoint now);
   bool record_observation(DriveId drive_id, std::uint64_t available_bytes, TimePoint now);
 
@@ -42,6 +42,7 @@ class SpaceEstimate {
 
   ClusterSpace space_{.host_share_bytes = kUnreportedShareBytes};
   std::uint64_t reported_share_bytes_ = kUnreportedShareBytes;
+  double reported_garbage_allowance_ = space_.garbage_allowance;
   bool is_reported_exhausted_ = false;
   // These belong to the last report that listed the drives.
   proto::ClusterSpace local_space_;  // Without the drives.

@@ -61,6 +61,22 @@ TEST_F(SpaceEstimateTest, ShareFollowsTheDriveThatLimitsTheGroups) {
   EXPECT_EQ(observe_drive(1, kGiB).host_share_bytes, 40 * kMiB);
 }
 
+TEST_F(SpaceEstimateTest, GarbageAllowanceFollowsTheDrivesBetweenReports) {
+  report_.set_garbage_ramp_bytes(80 * kMiB);
+  report_.set_max_garbage_allowance(0.9);
+  estimate_.apply_report(report_, table_, TimePoint());
+  EXPECT_DOUBLE_EQ(estimate_.get_space().garbage_allowance, 0.9);
+  EXPECT_NEAR(observe_drive(1, 60 * kMiB).garbage_allowance, 0.5, 0.001);
+  EXPECT_DOUBLE_EQ(observe_drive(1, 0).garbage_allowance, 0.03);
+  EXPECT_DOUBLE_EQ(observe_drive(1, kGiB).garbage_allowance, 0.9);
+}
+
+TEST_F(SpaceEstimateTest, ManagerOfAnEarlierReleaseSetsTheGarbageAllowance) {
+  report_.set_garbage_allowance(0.3);
+  estimate_.apply_report(report_, table_, TimePoint());
+  EXPECT_DOUBLE_EQ(observe_drive(1, 60 * kMiB).garbage_allowance, 0.3);
+}
+
 TEST_F(SpaceEstimateTest, FullMemberOfEachGroupEndsTheShare) {
   EXPECT_GT(observe_drive(2, 0).host_share_bytes, 0U);
   EXPECT_EQ(observe_drive(5, 0).host_share_bytes, 0U);

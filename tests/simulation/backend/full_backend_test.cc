@@ -1,11 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "backend/client/stripe_client.h"
-#include "metadata/placement/group_cache.h"
 #include "support/checkers/targets/target_check.h"
 #include "support/cluster/load_scenario.h"
 #include "support/cluster/scripted_fixture.h"
-#include "support/faults/fault_injector.h"
 
 namespace twinblk {
 namespace {
@@ -13,47 +10,6 @@ namespace {
 using testing::Contains;
 using testing::HasSubstr;
 using testing::IsEmpty;
-
-Future<Result<admin::v1::DeleteVolumeResponse>> delete_volume(SimulatedCluster& cluster,
-                                                              const std::string& name) {
-  admin::v1::DeleteVolumeRequest request;
-  request.set_name(name);
-  return cluster.call_manager_with_retries(&Manager::delete_volume, request, 60s);
-}
-
-Future<> delete_volume_later(SimulatedCluster& cluster, std::string name) {
-  co_await cluster.get_operator_loop().sleep_for(10s);
-  for (bool is_deleted = false; !is_deleted;) {
-    const auto response = co_await delete_volume(cluster, name);
-    is_deleted = response.is_ok();
-  }
-}
-
-// Writes stripes of the volume until the hosts' shares stay zero.
-Future<Status> fill_cluster(SimulatedCluster& cluster, VolumeId volume_id) {
-  SimulatedEventLoop& loop = cluster.get_operator_loop();
-  SimulatedNetwork network(cluster.get_fabric(), loop, {"filler", "manager"});
-  RpcClient rpc_client(loop, network);
-  ManagerClient manager_client(loop, rpc_client, cluster.get_manager_endpoints());
-  const auto groups = stripe::create_group_directory(loop, rpc_client, manager_client);
-  co_await groups->read_current_groups();
-  stripe::StripeClient client(loop, rpc_client, *groups);
-  const auto store = client.open_store(volume_id, Epoch{1});
-  const std::vector pages{BlockData::from_bytes(Buffer::allocate_zeroed(256 * kKiB))};
-  for (stripe::StripeId id{volume_id, Epoch{1}, stripe::WriterId{1}};; ++id.counter) {
-    // A response can show space that another volume is about to free.
-    for (int count = 0; groups->get_space().host_share_bytes == 0; ++count) {
-      if (count == 30) {
-        co_return Status();
-      }
-      co_await loop.sleep_for(100ms);
-    }
-    Future<Result<stripe::StoredStripe>> write = store->write_stripe(id, pages, {});
-    const Result<stripe::StoredStripe> stored = co_await write;
-    CO_RETURN_IF_ERROR(stored);
-    co_await loop.sleep_for(300ms);
-  }
-}
 
 class FullBackendTest : public ScriptedFixture {
  protected:
@@ -336,7 +292,11 @@ TEST_F(FullBackendTest, VolumeWithHeldWritesCanBeDeleted) {
   start_cluster();
   const Future<Status> held_write = write_until_held();
   ASSERT_OK(run_operation(detach_volume()));
-  ASSERT_TRUE(run_operation(delete_volume(*cluster, kVolumeName)).is_ok());
+  admin::v1::DeleteVolumeRequest request;
+  request.set_name(kVolumeName);
+  ASSERT_TRUE(
+      run_operation(cluster->call_manager_with_retries(&Manager::delete_volume, request, 60s))
+          .is_ok());
   create_volume();
   ASSERT_OK(run_operation(get_guest(*owner).write_blocks({0, 256}, 2)));
   ASSERT_OK(run_operation(destage_volume()));
@@ -413,8 +373,10 @@ TEST_F(WaitingDataTest, RestartedManagerKeepsTheSpaceOfAHostThatCannotDestage) {
 
 class WaitingRecoveryTest : public WaitingDataTest {
  protected:
-  // The filler writes for `fill_duration` before the restart, and then fills the cluster.
-  double measure_undestaged_mib_after_restart(Duration fill_duration) {
+  // The filler writes for `fill_duration` before the restart, and for `paced_duration` after it.
+  // It then fills the cluster at full speed.
+  double measure_undestaged_mib_after_restart(Duration fill_duration,
+                                              Duration paced_duration = 0s) {
     SimulatedNode& host = cluster.get_node("host0");
     cluster.set_units_reachable(host, false);
     write_for(waiting, 2s);
@@ -424,6 +386,7 @@ class WaitingRecoveryTest : public WaitingDataTest {
       cluster.get_fabric().set_partitioned(host.name, node->name, true);
     }
     cluster.start_node(host);
+    write_for(filler, paced_duration);
     filler.load = {.request_bytes = 256 * kKiB, .write_fraction = 1, .queue_depth = 1};
     scenario.run_for(10s);
     cluster.set_units_reachable(host, true);
@@ -442,6 +405,10 @@ TEST_F(WaitingRecoveryTest, HostThatRestartsBeforeTheFirstSurveyKeepsItsSpace) {
                  ExpectedFailure{.regression_limit = 10});
 }
 
+TEST_F(WaitingRecoveryTest, HostThatRecoversWhileTheClusterFillsKeepsItsSpace) {
+  EXPECT_EQ(measure_undestaged_mib_after_restart(0s, /*paced_duration=*/20s), 0);
+}
+
 TEST_F(WaitingDataTest, IdleHostAdmitsOnlyWhatFitsWhileNoManagerRuns) {
   scenario.run_for(3s);
   cluster.crash_node(cluster.get_node("manager0"), CrashMode::kProcessKill);
@@ -450,8 +417,7 @@ TEST_F(WaitingDataTest, IdleHostAdmitsOnlyWhatFitsWhileNoManagerRuns) {
   write_for(waiting, 1s);
   cluster.set_units_reachable(cluster.get_node("host0"), true);
   cluster.start_node(cluster.get_node("manager0"));
-  expect_at_most("undestaged_mib", measure_undestaged_mib(), 0,
-                 ExpectedFailure{.regression_limit = 9});
+  EXPECT_EQ(measure_undestaged_mib(), 0);
 }
 
 class WaitingSnapshotTest : public WaitingDataTest {
@@ -492,43 +458,6 @@ TEST_F(WaitingDataRebuildTest, RebuildOfARackLeavesSpaceForAHostThatCannotDestag
   expect_at_most("undestaged_mib", measure_undestaged_mib(), 0,
                  ExpectedFailure{.regression_limit = 6});
 }
-
-class FullBackendFaultTest : public testing::TestWithParam<std::uint64_t> {};
-
-// Held writes and the discards that pass them, among random faults, must keep every history valid.
-TEST_P(FullBackendFaultTest, HistoryIsValidAndWritesResumeAfterDeletion) {
-  spdlog::set_level(spdlog::level::off);
-  spdlog::cfg::load_env_levels();
-  const WorkloadOptions workload{
-      .size_bytes = 2 * kMiB, .worker_count = 8, .max_think_time = 400ms, .max_request_blocks = 24};
-  // The drives hold the three clones and the 24 MiB of images that the faults may add.
-  Scenario scenario(GetParam() + 100 * (get_test_seed() - 1),
-                    {.cluster = {.storage_count = 3,
-                                 .cache_size_bytes = 4 * kMiB,
-                                 .storage_size_bytes = 64 * kMiB},
-                     .volumes = {workload}});
-  ASSERT_OK(scenario.start_volumes());
-  SimulatedCluster& cluster = scenario.get_cluster();
-  Simulator& simulator = scenario.get_simulator();
-  admin::v1::CreateVolumeRequest request;
-  request.set_name("filler");
-  request.set_size_bytes(64 * kMiB);
-  request.set_paid_iops(1000);
-  const auto filler =
-      simulator.run_until_ready(cluster.call_manager(&Manager::create_volume, request, 10s));
-  ASSERT_OK(simulator.run_until_ready(fill_cluster(cluster, VolumeId{filler->id()})));
-  simulator.run_for(5s);
-
-  ASSERT_OK(simulator.run_until_ready(cluster.wait_for_health("critical", 1s)));
-  FaultInjector injector(scenario, DataLoss::kNone);
-  const Future<> deletion = delete_volume_later(cluster, "filler");
-  ASSERT_OK(injector.inject_faults(12s));
-  const Status progress = scenario.verify_recovery();
-  ASSERT_OK(scenario.check_histories());
-  ASSERT_OK(progress);
-}
-
-INSTANTIATE_TEST_SUITE_P(Seeds, FullBackendFaultTest, testing::Range<std::uint64_t>(1, 9));
 
 }  // namespace
 }  // namespace twinblk

@@ -63,6 +63,7 @@ class Checkpointer {
     const Semaphore::Permit permit = co_await context_.commit_mutex.acquire();
     context_.frozen = std::exchange(context_.committed, {});
     context_.update_memory_usage();
+    start_live_count_ = context_.stripes.get_totals().live_page_count;
     tree_->catalog = context_.catalog;
     tree_->lost_index_pages = context_.tree->lost_index_pages;
     layer_features_ = get_layer_features(context_.root);
@@ -265,6 +266,8 @@ class Checkpointer {
     // The new bitmap pages already omit them.
     context_.stripes.take_removed_ordinals();
     context_.update_memory_usage();
+    context_.garbage.record_checkpoint(start_live_count_, context_.count_replayed_entries(),
+                                       context_.store.get_policy().garbage_allowance);
     COUNT_PROBE("stripe_volume.checkpoint");
     co_return Status{};
   }
@@ -272,6 +275,7 @@ class Checkpointer {
   VolumeContext& context_;
   Checkpoint checkpoint_;
   std::uint64_t layer_features_ = 0;
+  std::uint64_t start_live_count_ = 0;
   std::shared_ptr<MapTree> tree_ = std::make_shared<MapTree>();
   absl::flat_hash_set<Ordinal> sparse_stripes_;
   std::vector<Ordinal> dead_stripes_;

@@ -14,9 +14,9 @@ namespace twinblk::stripe {
 namespace {
 
 // journal/decisions/stripe-collection.md has the measurements behind these.
-// The guest waits for collection while the garbage exceeds its allowance by this much.
-constexpr double kMaxExcessAllowance = 0.1;
-constexpr std::uint32_t kMaxExcessStripeCount = 16;
+// The garbage may exceed its allowance by this part of it, and these stripes.
+constexpr double kMaxExcessFraction = 0.2;
+constexpr double kMaxExcessStripeCount = 16;
 // Dead pages between live ones are read too if that saves a device operation.
 constexpr std::uint32_t kMaxGapPageCount = 2;
 // The blocks of this many full stripes are sorted together.
@@ -100,7 +100,7 @@ class CollectionRound {
     while (!victims.empty() && context_.failure.is_ok() && batch_.get_status().is_ok()) {
       const std::span<const Ordinal> group = victims.first(count_next_group(victims));
       victims = victims.subspan(group.size());
-      update_staging_credit();
+      update_destage_credit();
       co_await relocate_blocks(group);
     }
     if (relocations_.is_empty() && emptied_stripes_.empty()) {
@@ -114,7 +114,8 @@ class CollectionRound {
       co_await batch_.delete_written_stripes();
       co_return CollectionResult::kNoSpace;
     }
-    update_staging_credit();
+    uncommitted_gain_count_ = 0;
+    update_destage_credit();
     std::uint64_t written_bytes = 0;
     for (const StripeDescriptor& stripe : batch_.get_written_stripes()) {
       written_bytes += stripe.get_raw_bytes();
@@ -137,22 +138,27 @@ class CollectionRound {
     return count;
   }
 
-  // While collection is behind, the guest may write half of what it frees. Parity does not put it
-  // behind: the guest has no part in stripes whose code has become too narrow.
-  void update_staging_credit() {
-    const StripeTable::Totals& totals = context_.stripes.get_totals();
+  // Near the limit of the garbage, destage may write what remains below it. Above the limit, as
+  // after a fall of the allowance, it may write half of what collection frees. Parity is no excess:
+  // the guest has no part in stripes whose code has become too narrow.
+  void update_destage_credit() {
     const double allowance =
-        get_deferred_allowance(context_, context_.store.get_policy()) + kMaxExcessAllowance;
-    const double excess_pages = static_cast<double>(totals.data_unit_page_count) -
-                                (1 + allowance) * static_cast<double>(totals.live_page_count);
-    if (excess_pages > kMaxExcessStripeCount * context_.options.stripe_data_page_count) {
+        context_.garbage.get_allowance(context_.store.get_policy().garbage_allowance);
+    const double live_count = context_.garbage.estimate_live_page_count();
+    const double max_excess_count = kMaxExcessFraction * allowance * live_count +
+                                    kMaxExcessStripeCount * context_.options.stripe_data_page_count;
+    const double remaining_count =
+        (1 + allowance) * live_count + max_excess_count +
+        static_cast<double>(uncommitted_gain_count_) -
+        static_cast<double>(context_.stripes.get_totals().data_unit_page_count);
+    if (remaining_count < max_excess_count / 2) {
       COUNT_PROBE("stripe_volume.collection_behind");
-      context_.staging_credit = context_.staging_credit.value_or(0) + freed_page_count_ / 2;
+      context_.destage_throttle.add_credit(freed_page_count_ / 2,
+                                           static_cast<std::int64_t>(remaining_count));
     } else {
-      context_.staging_credit.reset();
+      context_.destage_throttle.remove_limit();
     }
     freed_page_count_ = 0;
-    context_.changed.notify_all();
   }
 
   Future<> relocate_blocks(std::span<const Ordinal> victims) {
@@ -235,6 +241,7 @@ class CollectionRound {
       freed_page_count_ +=
           static_cast<std::int64_t>(std::max(raw_factor, 1.0) * stripe.descriptor.data_page_count) -
           std::ssize(victim.blocks);
+      uncommitted_gain_count_ += stripe.descriptor.data_page_count - victim.blocks.size();
     } else {
       COUNT_PROBE("stripe_volume.kept_unreadable_stripe");
       spdlog::warn("volume_id={}: cannot collect stripe={}: {}", context_.options.volume_id,
@@ -248,7 +255,8 @@ class CollectionRound {
   Overlay relocations_;
   std::vector<Ordinal> emptied_stripes_;
   std::uint64_t victim_bytes_ = 0;
-  std::int64_t freed_page_count_ = 0;  // Since the last update of the staging credit.
+  std::int64_t freed_page_count_ = 0;         // Since the last update of destage's credit.
+  std::uint64_t uncommitted_gain_count_ = 0;  // The dead pages of emptied_stripes_.
 };
 
 }  // namespace

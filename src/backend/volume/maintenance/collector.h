@@ -13,8 +13,8 @@ enum class CollectionResult : std::uint8_t {
 };
 
 // Copies the live blocks of `victims`, and commits the copies. It keeps the victims that have
-// unreadable blocks. While the garbage far exceeds its allowance, it sets `context.staging_credit`,
-// which the caller resets when collection cannot continue.
+// unreadable blocks. While the garbage far exceeds its allowance, it limits destage. The caller
+// removes that limit when collection cannot continue.
 Future<CollectionResult> collect_stripes(VolumeContext& context, Victims victims);
 
 }  // namespace twinblk::stripe

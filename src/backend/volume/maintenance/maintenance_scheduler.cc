@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "backend/volume/maintenance/checkpointer.h"
-#include "backend/volume/maintenance/collection_throttle.h"
 #include "backend/volume/maintenance/stripe_deleter.h"
 #include "backend/volume/map_loader.h"
 #include "base/probe.h"
@@ -26,13 +25,12 @@ constexpr int kMaxSpacedCommitCount = 30;
 constexpr Duration kCommitSpacingPeriod = std::chrono::milliseconds(1500);
 
 // Under random writes a checkpoint rewrites the whole map, so their number follows its size.
-constexpr std::uint64_t kCheckpointLiveDivisor = 64;
+constexpr std::uint64_t kCheckpointLiveDivisor = 32;
 constexpr std::uint64_t kMinCheckpointStripeCount = 4;
 // Until a checkpoint, overwritten blocks count as live, so this also limits the garbage.
 constexpr std::uint64_t kMaxThresholdMultiple = 4;
 constexpr std::size_t kMinUndersizedRecordCount = 22;
 constexpr std::uint64_t kMinRoundStripeCount = 8;
-constexpr std::uint64_t kFullClusterRoundStripeCount = 2;
 // No checkpoint runs during a round, so the commits that it may last for are limited.
 constexpr std::uint64_t kRecordsPerRound = 8;
 // A volume is idle if an interval overwrites at most this part of it.
@@ -95,6 +93,7 @@ Future<> MaintenanceScheduler::wait_for_commit_capacity(bool adds_entries) {
           (context_.count_undersized_stripes() >= kMaxUndersizedCount &&
            step_count_ < max_step_count))) {
     COUNT_PROBE("stripe_volume.delayed_commit");
+    const DestageThrottle::CommitWait wait(context_.destage_throttle);
     co_await wait_for_step();
   }
   commit_time_ = context_.loop.get_time();
@@ -126,6 +125,7 @@ Future<> MaintenanceScheduler::run_maintenance() {
   co_await load_map(context_);
   const Future<> index_page_watch = watch_lost_index_pages(context_);
   while (context_.failure.is_ok()) {
+    context_.garbage.record_writes(context_.guest_block_count, context_.loop.get_time());
     update_idle_state();
     Future<> change = context_.changed.wait();
     const StorePolicy policy = context_.store.get_policy();
@@ -135,12 +135,9 @@ Future<> MaintenanceScheduler::run_maintenance() {
     step_completed_.notify_all();
     if (!has_worked) {
       const TimePoint now = context_.loop.get_time();
-      TimePoint deadline = is_cluster_full() || !context_.closed_groups.empty()
-                               ? now + kFullClusterPollInterval
-                               : interval_end_time_;
-      if (std::exchange(is_collection_deferred_, false)) {
-        deadline = now + CollectionThrottle::kSampleInterval;
-      }
+      const TimePoint deadline = is_cluster_full() || !context_.closed_groups.empty()
+                                     ? now + kFullClusterPollInterval
+                                     : interval_end_time_;
       Future<> timer = wait_for_policy_change(policy, space_retry_time_.value_or(deadline));
       co_await wait_for_any(change, timer);
     }
@@ -186,20 +183,11 @@ Future<bool> MaintenanceScheduler::collect_garbage() {
   }
   Victims victims;
   if (!paused_policy_ && !space_retry_time_) {
-    // Small rounds need little of a full cluster's reserve.
-    const CollectionOptions options{
-        choose_garbage_allowance(),
-        std::min(max_round_block_count_,
-                 is_cluster_full()
-                     ? kFullClusterRoundStripeCount * context_.options.stripe_data_page_count
-                     : std::max(kMinRoundStripeCount * context_.options.stripe_data_page_count,
-                                get_checkpoint_threshold() / 4))};
+    const CollectionOptions options{choose_garbage_allowance(), choose_round_block_count()};
     victims = co_await choose_victims(context_, options);
   }
   if (victims.ordinals.empty()) {
-    if (std::exchange(context_.staging_credit, std::nullopt)) {
-      context_.changed.notify_all();
-    }
+    context_.destage_throttle.remove_limit();
     if (is_cluster_full() || space_retry_time_) {
       co_return false;
     }
@@ -239,17 +227,23 @@ void MaintenanceScheduler::record_round(CollectionResult result, std::uint64_t b
   }
 }
 
-double MaintenanceScheduler::choose_garbage_allowance() {
-  if (is_idle()) {
-    return kIdleGarbageAllowance;
+double MaintenanceScheduler::choose_garbage_allowance() const {
+  const double allowance =
+      context_.garbage.get_allowance(context_.store.get_policy().garbage_allowance);
+  return is_idle() ? std::min(allowance, kIdleGarbageAllowance) : allowance;
+}
+
+std::uint64_t MaintenanceScheduler::choose_round_block_count() const {
+  const std::uint64_t stripe_size = context_.options.stripe_data_page_count;
+  std::uint64_t count =
+      std::max(kMinRoundStripeCount * stripe_size, get_checkpoint_threshold() / 8);
+  // A round frees nothing before it ends, so it shrinks with the free space.
+  if (is_cluster_full()) {
+    const double fraction = context_.store.get_policy().garbage_allowance / kIdleGarbageAllowance;
+    count = stripe_size *
+            std::max<std::uint64_t>(static_cast<std::uint64_t>(fraction * kMinRoundStripeCount), 1);
   }
-  const StorePolicy policy = context_.store.get_policy();
-  const double deferred_allowance = get_deferred_allowance(context_, policy);
-  is_collection_deferred_ =
-      deferred_allowance > policy.garbage_allowance &&
-      get_excess_bytes(context_, policy, policy.garbage_allowance) > 0 &&
-      !context_.options.collection_throttle->try_start_round(context_.loop.get_time());
-  return is_collection_deferred_ ? deferred_allowance : policy.garbage_allowance;
+  return std::min(count, max_round_block_count_);
 }
 
 void MaintenanceScheduler::update_idle_state() {
@@ -264,7 +258,12 @@ void MaintenanceScheduler::update_idle_state() {
   }
 }
 
-bool MaintenanceScheduler::is_idle() const { return was_interval_idle_ || release_count_ > 0; }
+// A volume is often attached again, so its release rewrites it only if the cluster needs the space.
+bool MaintenanceScheduler::is_idle() const {
+  const bool keeps_garbage =
+      context_.garbage.has_retained_garbage() && context_.store.get_policy().garbage_allowance >= 1;
+  return was_interval_idle_ || (release_count_ > 0 && !keeps_garbage);
+}
 
 bool MaintenanceScheduler::is_cluster_full() const {
   return context_.store.get_policy().garbage_allowance <= kIdleGarbageAllowance;

@@ -31,8 +31,8 @@ class MaintenanceScheduler {
   Future<bool> run_step();
   Future<bool> collect_garbage();
   void record_round(CollectionResult result, std::uint64_t block_count, std::size_t record_count);
-  // For the next round. It sets is_collection_deferred_.
-  double choose_garbage_allowance();
+  double choose_garbage_allowance() const;
+  std::uint64_t choose_round_block_count() const;
   void update_idle_state();
   bool is_idle() const;
   bool is_cluster_full() const;
@@ -56,8 +56,7 @@ class MaintenanceScheduler {
   std::optional<TimePoint> space_retry_time_;  // Set if the last round found no space.
   std::uint64_t no_space_round_count_ = 0;     // Since the last round that fitted.
   Backoff space_backoff_{std::chrono::milliseconds(100), std::chrono::seconds(8)};
-  bool is_collection_deferred_ = false;  // The throttle has refused the last round.
-  std::uint32_t release_count_ = 0;      // Of calls in progress.
+  std::uint32_t release_count_ = 0;  // Of calls in progress.
   std::uint64_t step_count_ = 0;
   std::uint64_t empty_step_count_ = 0;  // Those that found nothing to do.
   Condition step_completed_;

@@ -15,8 +15,8 @@ constexpr std::size_t kMinUndersizedVictimCount = 8;
 constexpr double kMinGainFraction = 1.0 / 32;
 // A round frees this part of the live data's raw bytes beyond the excess.
 constexpr double kHysteresisFraction = 1.0 / 128;
-// Turns the usual allowance of 50% into 150%, and leaves that of a nearly full cluster.
-constexpr double kDeferralFactor = 2.5;
+// To fill its last stripe, it frees up to this part of the allowance too.
+constexpr double kMaxFillingFraction = 1.0 / 16;
 // Discards that exhaust the cluster have overwritten at least twice this part of its pages.
 constexpr std::uint32_t kExhaustedDeadPageDivisor = 256;
 // These bound a round that uses reserves, and the search for it.
@@ -27,8 +27,14 @@ constexpr std::size_t kMaxCandidateCount = 256;
 using Ranking = std::vector<std::pair<double, Ordinal>>;
 
 double get_live_raw_bytes(const VolumeContext& context, const StorePolicy& policy) {
-  return static_cast<double>(context.stripes.get_totals().live_page_count) *
-         get_raw_bytes_per_page(policy.usual_code);
+  return context.garbage.estimate_live_page_count() * get_raw_bytes_per_page(policy.usual_code);
+}
+
+// The raw bytes of garbage above `allowance`, which may be negative. Parity, padding and
+// replication beyond the usual code's count as garbage.
+double get_excess_bytes(const VolumeContext& context, const StorePolicy& policy, double allowance) {
+  return static_cast<double>(context.stripes.get_totals().data_raw_bytes) -
+         (1 + allowance) * get_live_raw_bytes(context, policy);
 }
 
 double get_gain_bytes(const LiveStripe& stripe, ErasureCode code) {
@@ -136,8 +142,7 @@ class VictimSelector {
       : context_(context),
         policy_(context.store.get_policy()),
         max_block_count_(options.max_block_count),
-        allowance_(
-            policy_.is_exhausted ? 0 : std::max(kIdleGarbageAllowance, options.garbage_allowance)),
+        allowance_(policy_.is_exhausted ? 0 : options.garbage_allowance),
         excess_bytes_(get_excess_bytes(context, policy_, allowance_)) {}
 
   Future<Victims> select_victims() {
@@ -221,6 +226,20 @@ class VictimSelector {
            (!victims.is_profitable() ||
             (remaining_bytes > 0 && victims.get_block_count() < max_block_count_))) {
       const LiveStripe& stripe = take_best_stripe(ranking);
+      if (!std::ranges::binary_search(undersized, stripe.descriptor.ordinal)) {
+        add_victim(stripe);
+      }
+    }
+    // Fills the last stripe of the copies, or a later round would copy it again as undersized.
+    const std::uint64_t stripe_size = context_.options.stripe_data_page_count;
+    const std::uint64_t full_count =
+        divide_rounding_up(victims.get_block_count(), stripe_size) * stripe_size;
+    remaining_bytes += kMaxFillingFraction * allowance_ * get_live_raw_bytes(context_, policy_);
+    while (!ranking.empty() && remaining_bytes > 0) {
+      const LiveStripe& stripe = take_best_stripe(ranking);
+      if (victims.get_block_count() + stripe.live_page_count > full_count) {
+        break;
+      }
       if (!std::ranges::binary_search(undersized, stripe.descriptor.ordinal)) {
         add_victim(stripe);
       }
@@ -331,20 +350,6 @@ class VictimSelector {
 
 double get_raw_bytes_per_page(ErasureCode code) {
   return static_cast<double>(code.get_unit_count() * kBlockSize) / code.data_count;
-}
-
-// Parity, padding and replication beyond the usual code's count as garbage.
-double get_excess_bytes(const VolumeContext& context, const StorePolicy& policy, double allowance) {
-  return static_cast<double>(context.stripes.get_totals().data_raw_bytes) -
-         (1 + allowance) * get_live_raw_bytes(context, policy);
-}
-
-double get_deferred_allowance(const VolumeContext& context, const StorePolicy& policy) {
-  if (!context.options.collection_throttle || !policy.is_within_paid_rate) {
-    return policy.garbage_allowance;
-  }
-  return policy.garbage_allowance +
-         kDeferralFactor * std::max(policy.garbage_allowance - kIdleGarbageAllowance, 0.0);
 }
 
 bool is_collectable(const VolumeContext& context, const LiveStripe& stripe, TimePoint now) {

@@ -110,6 +110,19 @@ TEST_F(StripeCostTest, SkewedWritesToScatteredBlocksMeetTheTargets) {
   expect_targets(/*is_skewed=*/true);
 }
 
+TEST_F(StripeCostTest, BusiestVolumeTradesSpaceForFewerCopies) {
+  storage.policy.garbage_allowance = 1;
+  fill_volume();
+  for (auto count = read_environment_integer("TWINBLK_WARMUP_COUNT", 1); count > 0; --count) {
+    overwrite_volume(/*is_skewed=*/false);
+  }
+  const Costs costs = overwrite_volume(/*is_skewed=*/false);
+  fmt::print("operations={:.3f} bytes={:.0f} busy_mean={:.3f} busy_max={:.3f}\n",
+             costs.operation_count, costs.device_bytes, costs.mean_raw_ratio, costs.max_raw_ratio);
+  EXPECT_LE(costs.device_bytes, 10500);
+  EXPECT_LE(costs.max_raw_ratio, 2.8);
+}
+
 // Replays about the most entries that a volume leaves. journal/decisions/stripe-map.md has the
 // result.
 TEST_F(StripeCostTest, DISABLED_MeasureReplay) {

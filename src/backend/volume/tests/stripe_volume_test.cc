@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "backend/volume/format/stripe_reader.h"
-#include "backend/volume/maintenance/collection_throttle.h"
 #include "backend/volume/map/map_memory.h"
 #include "backend/volume/tests/volume_fixture.h"
 
@@ -443,43 +442,6 @@ TEST_F(StripeVolumeTest, GarbageStaysBoundedUnderAWriterThatOutrunsTheCheckpoint
     commit_extents();
     ASSERT_LT(storage.raw_bytes, 4 * kBlockCount * kBlockSize) << "commit=" << commit;
   }
-}
-
-TEST_F(StripeVolumeTest, CollectionWaitsForCpuTimeOnlyWithinThePaidRateAndTheFreeSpace) {
-  constexpr std::uint64_t kBlockCount = 8192;
-  bool is_thread_busy = true;
-  Duration busy_duration{};
-  TimePoint sample_time = loop.get_time();
-  const auto get_busy_duration = [&] {
-    const Duration elapsed = loop.get_time() - std::exchange(sample_time, loop.get_time());
-    return busy_duration += is_thread_busy ? elapsed : Duration();
-  };
-  options.collection_throttle =
-      std::make_shared<CollectionThrottle>(get_busy_duration, sample_time);
-  options.idle_interval = std::chrono::hours(1);
-  crash_and_reopen();
-  write_blocks({0, kBlockCount}, 10);
-  const auto measure_garbage = [&](int commit_count) {
-    for (int commit = 0; commit < commit_count; ++commit) {
-      for (std::uint64_t block = 0; block < kBlockCount; block += 32) {
-        stage_blocks({block + simulator.get_random().generate_below(32), 1}, 11);
-      }
-      commit_extents();
-    }
-    simulator.run_for(std::chrono::seconds(10));
-    return static_cast<double>(storage.raw_bytes) / (kBlockCount * kBlockSize * 11.0 / 8) - 1;
-  };
-  storage.policy.is_within_paid_rate = true;
-  EXPECT_NEAR(measure_garbage(80), 1.5, 0.1);
-  is_thread_busy = false;
-  EXPECT_NEAR(measure_garbage(0), 0.5, 0.1);
-  is_thread_busy = true;
-  storage.policy.is_within_paid_rate = false;
-  EXPECT_NEAR(measure_garbage(10), 0.5, 0.1);
-  storage.policy.is_within_paid_rate = true;
-  storage.policy.garbage_allowance = 0.1;
-  EXPECT_NEAR(measure_garbage(10), 0.1, 0.1);
-  verify_volume();
 }
 
 TEST_F(StripeVolumeTest, RootWithUnknownFeaturesIsRefused) {
