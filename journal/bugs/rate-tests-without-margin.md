@@ -2,6 +2,7 @@
 
 Any change shifts the simulations' schedules, and several rate tests then failed. Traces of each pacer and drive, in steps of 100 ms, showed
 that most misses had one origin: maintenance reserves four times a paid rate, which nobody has sold. All figures are simulated.
+The tests with a second seed have since given way to [a baseline of many seeds](../decisions/rate-tests.md).
 
 | Symptom | Cause | Fix |
 |---|---|---|

@@ -82,4 +82,22 @@ Three of the other 2,190 simulation tests had depended on their schedule.
 
 ## The first baseline
 
-`tests/simulation/rates/baseline.jsonl` has every value.
+It has 119 scenarios, 279 figures and 32 seeds. 61 figures of 44 scenarios miss their targets, 21 of them with every seed. No seed failed another assertion.
+Of 1,000 random splits of its seeds into a baseline of 16 and new values, 6 failed any figure.
+
+These had passed strictly with their one seed, and had no known issue:
+
+| Scenario and figure | Seeds that miss | Worst |
+|---|---|---|
+| `MixedGuestsKeepPaidRateWhileCapacityHalves`, window | 6 | 0.55 |
+| `OverloadTest/Backend` and `BackendWithReadBurst`, large volumes' window | 1 each | 0.83, 0.78 |
+| `OverloadTest/BackendWithReadBurst`, the reported reason | 1 | |
+| `ReservationsHoldOnDisksWithQuota/Writes` and `ReservationsRecoverWhenQuotaHalves/Writes`, utilization | 5, 3 | 0.84, 0.87 |
+| `CpuShortfallIsSharedByPaidRate`, share | 4 | 0.89 |
+| `LostRackSparesBystandersOnSlowCpus`, a shard reported as saturated before the loss | 4 | |
+| `OversubscribedVolumesDegradeInProportion/Mixed`, deviation | 2 | 12% |
+| `SingleVolumeWithLowestRateUsesIdleBackend` | 1 | 0.899 |
+
+Several old regression limits were also passed only by the choice of the seed: readers that do not fit get 0.44 with the worst seed, against a limit of 0.55,
+and misaligned zeroing with slow syncs 0.16, against 0.4. With a fixed reference, `OverloadTest/Backend` reaches its goodput with every seed: its misses had been
+the spread of the measured peak. No seed of `GoodputReturnsAfterFaults` misses before the faults.
