@@ -121,6 +121,7 @@ class RollingUpgrade:
         for volume in self.scenario.volumes:
             volume.destage()
             assert self.cluster.run_json("volume", "check", volume.name)["is_consistent"]
+        self.cluster.run("metadata", "backup", self.scenario.directory / f"{snapshot_name}.backup")
 
     def verify_status(self, cluster_version: str) -> None:
         expected = {name: version for name, version in self.versions.items()
@@ -153,6 +154,9 @@ def upgrade_and_roll_back(upgrade: RollingUpgrade) -> None:
         upgrade.scenario.wait_for_progress()
         cluster.wait_until_healthy()
     upgrade.restart_nodes(reversed(UPGRADE_ORDER), PREVIOUS_VERSION)
+    backup_path = upgrade.scenario.directory / "upgraded.backup"
+    result = upgrade.run_release(PREVIOUS_VERSION, "metadata", "restore", backup_path, "--json")
+    assert json.loads(result.stdout)["refused_volumes"] == []
     upgrade.use_all_formats("rolled-back")
 
 

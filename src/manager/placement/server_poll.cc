@@ -83,9 +83,6 @@ Future<std::vector<ServerPoll>> poll_servers(RpcClient& rpc_client, std::vector<
       for (proto::DriveStatus& status : *response->body.mutable_drives()) {
         servers[index].drives.push_back(make_drive_report(std::move(status), known_groups));
       }
-    } else if (response.get_status().get_code() == ErrorCode::kUnsupported) {
-      servers[index].error =
-          Status(ErrorCode::kUnsupported, "it does not serve stripes yet; it may be starting");
     }
   }
   co_return servers;

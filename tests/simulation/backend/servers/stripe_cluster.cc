@@ -87,13 +87,8 @@ void StripeCluster::start_server(TestServer& server) {
     device->set_event_loop(server.process->loop);
     devices.push_back(device.get());
   }
-  Network* network = &server.process->network;
-  if (server.wrap_network) {
-    server.process->wrapped_network = server.wrap_network(*network);
-    network = server.process->wrapped_network.get();
-  }
-  server.process->server =
-      start_stripe_server(server.process->loop, *network, std::move(devices), std::move(options));
+  server.process->server = start_stripe_server(server.process->loop, server.process->network,
+                                               std::move(devices), std::move(options));
 }
 
 void StripeCluster::stop_server(TestServer& server, CrashMode mode) {

@@ -56,7 +56,6 @@ struct TestClient : TestProcess {
 struct TestServer {
   struct Process : TestProcess {
     using TestProcess::TestProcess;
-    std::unique_ptr<Network> wrapped_network;
     Future<Result<std::unique_ptr<StripeServer>>> server;
   };
 
@@ -68,8 +67,6 @@ struct TestServer {
   std::unique_ptr<Process> process;    // Null while the node is down.
   std::string mount_point = "/drive";  // Of every device, from the next start on.
   bool is_registration_refused = false;
-  // If set, the server uses its result as its network from the next start on.
-  std::function<std::unique_ptr<Network>(Network&)> wrap_network;
 };
 
 // A manager with only the parts that the backend needs.
