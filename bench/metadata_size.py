@@ -3,8 +3,8 @@
 
 It copies the records of a real volume and snapshot in the etcd of a local cluster. Each round of
 snapshots covers all volumes, as schedules do, so etcd does not store them in key order. It prints
-one JSON line for each phase, with the CPU time and the peak memory of each role. The full size needs
-30 GB of memory. Example: bench/metadata_size.py --volumes 35000 --snapshots 500000
+one JSON line for each phase, with the CPU time and the peak memory of each role. The full size
+needs 30 GB of memory. Example: bench/metadata_size.py --volumes 35000 --snapshots 500000
 """
 
 import argparse
@@ -20,8 +20,8 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-import grpc  # type: ignore[import]
-from google.protobuf import descriptor_pb2, descriptor_pool, message_factory  # type: ignore[import]
+import grpc
+from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
 
 from measurement import Figures, Settings, start_cluster
 import local_cluster

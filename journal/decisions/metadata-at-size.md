@@ -54,8 +54,7 @@ A set for each loop, with hooks in `apply_volume()`, was the first idea. The pre
 ## Wrong guesses
 
 - The benchmark first copied a volume that still needed a root lease. The managers then granted 35,000 leases for roots that did not exist, and one detach of the real volume timed out on 38b6b234.
-  Whether that many failing root leases delay other volumes on the present code was not examined.
-- The quota, not the listing, seemed the next limit. The data has 1.2 GiB.
+  With the new listing, that run took 277 s until its first lease. Why so many failing root leases delay another volume was not examined.
 
 ## What stands in the way
 
