@@ -5,9 +5,9 @@ An independent tester (a model; part: clients) found both.
 | Script | Effect | Fix | Test |
 |---|---|---|---|
 | `committed_migration_keeps_source_capacity` | An empty source refused volumes for its `max_paid_iops` | The error names the moved volume, and the command that ends its migration | `test_source_keeps_its_capacity_while_a_volume_can_return`, which failed before |
-| `migrated_guest_read_hangs_on_dead_peer` | A guest that only read waited for the dead other host, and the guide's forced attach ended its export | The volume's `problem` names `--commit` or `--abort` | `ProblemNamesTheCommandThatServesAReaderWhoseOtherHostIsDead` |
+| `migrated_guest_read_hangs_on_dead_peer` | A guest that only read waited for the dead other host, and the guide's forced attach ended its export | The volume's `problem` names `--commit` or `--abort` | `DestinationReadsWhileTheSourceIsCutOff*` |
 
-**The read still waits.** A read is no evidence that a guest runs: a destination's QEMU probes its disk at its start, and a tool can read
+**The read was [served later](reader-waits-for-dead-migration-host.md), without a move.** A read is no evidence that a guest runs: a destination's QEMU probes its disk at its start, and a tool can read
 the source's export. If an unanswered read moved the volume, a cut link between the two hosts would take it from the guest that does run.
 
 The same holds for the writes that a reconnecting source [finds in its rings](../decisions/connection-handover.md#a-stopped-sources-write).

@@ -64,10 +64,10 @@ void AttachedVolume::drop_superseded_writes() {
   is_waiting_for_move_ = !can_admit && scheduler_.has_waiting_writes();
 }
 
-void AttachedVolume::drop_superseded_records() {
+void AttachedVolume::drop_superseded_records(bool has_lost_lease) {
   if (commit_queue_.get_writer() == nullptr && commit_queue_.get_record_count() > 0 &&
       metadata_.get_record().has_migration() &&
-      metadata_.get_local_generation() != session_generation_) {
+      (has_lost_lease || metadata_.get_local_generation() != session_generation_)) {
     drop_closed_writes_();
     commit_queue_.drop_abandoned_records();
   }
@@ -93,16 +93,19 @@ void AttachedVolume::cancel_queries() {
     ActiveQuery& query = active_queries_.front();
     active_queries_.pop_front();
     query.cancel();
+    query.cancellation.set_value();
   }
 }
 
 void AttachedVolume::set_session(LeaseSession* session) {
   cancel_queries();
   if (session != nullptr) {
-    drop_superseded_records();
+    drop_superseded_records(metadata_.get_record().migration().phase() !=
+                            proto::Migration::COMPLETED);
     session_generation_ = metadata_.get_local_generation();
   }
   session_ = session;
+  unattached_session_ = nullptr;
 }
 
 void AttachedVolume::set_error(const Status& error) {
@@ -122,6 +125,8 @@ template <typename T>
 Future<Result<T>> AttachedVolume::query_under_lease(Query<T> query, ForwardedQuery<T> forward,
                                                     ByteRange range, Future<Result<T>> result) {
   const BlockRange blocks = get_covering_blocks(range);
+  bool is_unanswered = false;
+  const absl::Cleanup decrement_count = [&] { unanswered_read_count_ -= is_unanswered ? 1 : 0; };
   for (bool is_retry = false;; is_retry = true) {
     if (is_retry || (!result.is_pending() && !result.is_ready())) {
       while (error_.is_ok() && !is_serving()) {
@@ -134,24 +139,23 @@ Future<Result<T>> AttachedVolume::query_under_lease(Query<T> query, ForwardedQue
         if (!link_.should_forward_reads()) {
           continue;
         }
-        Result<T> forwarded = co_await std::invoke(forward, link_, range);
-        if (error_.is_ok() && forwarded.get_status().get_code() != ErrorCode::kUnavailable) {
-          co_return forwarded;
+        Future<Result<T>> attempt = can_read_without_attachment()
+                                        ? query_unattached_session(query, blocks)
+                                        : std::invoke(forward, link_, range);
+        Result<T> answer = co_await attempt;
+        if (error_.is_ok() && answer.get_status().get_code() != ErrorCode::kUnavailable) {
+          co_return answer;
+        }
+        if (!std::exchange(is_unanswered, true) && unanswered_read_count_++ == 0) {
+          metadata_.notify_changed();
         }
       }
       CO_RETURN_IF_ERROR(error_);
       result = std::invoke(query, session_->get_contents(), blocks);
     }
     if (!result.is_ready()) {
-      Promise<void> cancellation;
-      Future<> cancelled = cancellation.get_future();
-      ActiveQuery active;
-      active.cancel = [&] {
-        result = {};
-        cancellation.set_value();
-      };
-      active_queries_.push_back(active);
-      co_await wait_for_any(result, cancelled);
+      ActiveQuery active(active_queries_, [&result] { result = {}; });
+      co_await wait_for_any(result, active.cancelled);
     }
     // I6: the lease is checked after the data was read.
     if (!result.is_ready() || !session_->is_serving()) {
@@ -170,6 +174,21 @@ Future<Result<T>> AttachedVolume::query_under_lease(Query<T> query, ForwardedQue
       co_await loop_.sleep_for(kRetryInterval);
     }
   }
+}
+
+template <typename T>
+Future<Result<T>> AttachedVolume::query_unattached_session(Query<T> query, BlockRange blocks) {
+  Future<Result<T>> result = std::invoke(query, unattached_session_->get_contents(), blocks);
+  // Until the end, so that a result belongs to the present session.
+  ActiveQuery active(active_queries_, [&result] { result = {}; });
+  co_await wait_for_any(result, active.cancelled);
+  const Status status = co_await confirmer_.refresh_record();
+  if (status.is_ok() && result.is_ready() && can_read_without_attachment() &&
+      result.get_value().get_status().get_code() != ErrorCode::kUnavailable) {
+    COUNT_PROBE("migration.read_under_own_lease");
+    co_return result.take_value();
+  }
+  co_return make_error(ErrorCode::kUnavailable, "the lease of the read is not confirmed");
 }
 
 Future<Result<BufferList>> AttachedVolume::read_blocks(ByteRange range) {

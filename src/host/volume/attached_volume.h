@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "host/frontend/block_volume.h"
+#include "host/migration/lease_confirmer.h"
 #include "host/volume/lease_session.h"
 #include "host/write/write_scheduler.h"
 
@@ -11,7 +12,8 @@ namespace twinblk {
 
 // One export of a volume on this host. Guest requests wait in it while the lease is elsewhere or
 // being recovered, so the guest sees only a delay. While the other host of a migration has the
-// attachment, reads are forwarded there and writes wait for the attachment to move.
+// attachment, reads are forwarded there and writes wait for the attachment to move. If that host is
+// silent, this one takes the lease of the destaged volume for the reads.
 class AttachedVolume final : public BlockVolume {
  public:
   AttachedVolume(ShardContext& context, VolumeMetadata& metadata, const ReadStatistics& reads,
@@ -21,6 +23,10 @@ class AttachedVolume final : public BlockVolume {
   CommitQueue& get_commit_queue() { return commit_queue_; }
   // Call with null before a session is destroyed. Reads in progress start again under the next one.
   void set_session(LeaseSession* session);
+  // For a session of this host without the attachment. set_session() resets it.
+  void set_unattached_session(LeaseSession* session) { unattached_session_ = session; }
+  // True while a read waits that the other host of a migration has failed to answer.
+  bool has_unanswered_read() const { return unanswered_read_count_ > 0; }
   // Fails waiting and new requests, until it is called with success.
   void set_error(const Status& error);
   VolumeRequestStatistics get_request_statistics() const { return tracker_.get_statistics(); }
@@ -69,7 +75,14 @@ class AttachedVolume final : public BlockVolume {
  private:
   // A query that uses the session, and the means to cancel it.
   struct ActiveQuery : internal::ListHook {
+    ActiveQuery(internal::IntrusiveList<ActiveQuery>& queries, std::function<void()> on_cancel)
+        : cancel(std::move(on_cancel)) {
+      queries.push_back(*this);
+    }
+
     std::function<void()> cancel;
+    Promise<void> cancellation;
+    Future<> cancelled = cancellation.get_future();
   };
 
   template <typename T>
@@ -83,6 +96,12 @@ class AttachedVolume final : public BlockVolume {
   template <typename T>
   Future<Result<T>> query_under_lease(Query<T> query, ForwardedQuery<T> forward, ByteRange range,
                                       Future<Result<T>> result = {});
+  // Makes one attempt, like a ForwardedQuery. Requires can_read_without_attachment().
+  template <typename T>
+  Future<Result<T>> query_unattached_session(Query<T> query, BlockRange blocks);
+  bool can_read_without_attachment() const {
+    return unattached_session_ != nullptr && unattached_session_->is_held_for_reads();
+  }
   template <typename T>
   Future<Result<T>> query_for_peer(Query<T> query, BlockRange range);
   template <typename T>
@@ -105,7 +124,8 @@ class AttachedVolume final : public BlockVolume {
   bool is_serving() const { return session_ != nullptr && session_->is_serving(); }
   void cancel_queries();
   // As drop_superseded_writes(), for the records that were admitted before the volume moved away.
-  void drop_superseded_records();
+  // `has_lost_lease` tells that the other host may have held the lease since the previous session.
+  void drop_superseded_records(bool has_lost_lease = false);
   Future<> follow_rate();
   // These three are in request_stages.cc.
   RequestStage find_stage(const RequestTimer::State& request) const;
@@ -125,6 +145,9 @@ class AttachedVolume final : public BlockVolume {
   bool is_guest_possibly_stopped_ = false;
   std::uint64_t export_id_;
   LeaseSession* session_ = nullptr;
+  LeaseSession* unattached_session_ = nullptr;
+  LeaseConfirmer confirmer_{loop_, metadata_};
+  int unanswered_read_count_ = 0;
   std::uint64_t session_generation_ = 0;  // The attachment's, when the latest session started.
   Status error_;
   VolumeAdmission admission_;

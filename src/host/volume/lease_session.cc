@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/probe.h"
+#include "host/migration/lease_confirmer.h"
 #include "host/mirror/recovery_plan.h"
 #include "host/recovery/log_recovery.h"
 #include "host/recovery/tail_append.h"
@@ -208,6 +209,13 @@ Future<> LeaseSession::release_when_empty() {
   }
   co_await destager_->wait_for_loss_verification();
   co_await store_recovered_usage(scope_.metadata);
+  while (may_lease_for_reads(scope_.context, scope_.metadata)) {
+    if (!std::exchange(is_held_for_reads_, true)) {
+      scope_.metadata.notify_changed();
+    }
+    co_await scope_.metadata.wait_for_change();
+  }
+  is_held_for_reads_ = false;
   root_session_->release_when_idle(index.get_destaged_sequence());
 }
 

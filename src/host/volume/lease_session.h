@@ -25,8 +25,8 @@ namespace twinblk {
 
 // Everything that a host does with a volume under one lease: it recovers the log, destages and
 // repairs it, and serves the attachment if there is one here. Without one, it releases the lease
-// when the log is empty. Only a planned stop or a Handover carries cached data to the next session
-// (I20).
+// when the log is empty, unless a migration's export reads under it. Only a planned stop or a
+// Handover carries cached data to the next session (I20).
 class LeaseSession {
  public:
   // `commit_queue` is the attachment's, or null, and outlives the session. A handover replaces the
@@ -40,7 +40,10 @@ class LeaseSession {
   bool is_over() const;
   // True if data that was read from get_contents() before now may be returned to the guest (I6).
   bool is_serving() const;
-  // Requires that is_serving() has been true.
+  // True while it keeps the lease of an empty log for an export that lacks the attachment. Data
+  // may then be returned if that is still true after a LeaseConfirmer has succeeded.
+  bool is_held_for_reads() const { return is_held_for_reads_ && !is_over(); }
+  // Requires that is_serving() or is_held_for_reads() has been true.
   VolumeContents& get_contents() { return *contents_; }
   PendingSnapshots& get_pending_snapshots() { return scope_.pending_snapshots; }
   WritePause& get_write_pause() { return write_pause_; }
@@ -118,6 +121,7 @@ class LeaseSession {
   std::optional<FragmentSupervisor> supervisor_;
   std::optional<MigrationFeed> feed_;
   bool has_written_ = false;
+  bool is_held_for_reads_ = false;
   Future<> task_;
   std::optional<RootSession> root_session_;      // Destroyed first, since task_ may own its volume.
   std::optional<EncryptionSession> encryption_;  // Created just before supervisor_.

@@ -213,6 +213,7 @@ void VolumeController::update_export() {
     return;
   }
   const bool is_served = session_ && session_generation_ != 0;
+  attached_->set_unattached_session(is_served ? nullptr : session_.get());
   attached_->set_error(is_served ? session_->get_refusal() : Status());
   if (!export_.is_ok() || *export_ == nullptr) {
     const bool has_failed = !export_.is_ok();
@@ -239,7 +240,9 @@ TimePoint VolumeController::find_acquisition_time() {
   if (metadata_.get_local_generation() != 0 || earliest_time == TimePoint::max()) {
     return std::max(now, earliest_time);
   }
-  if (record.lease().host() != host && !has_copy_on_host(record, host)) {
+  const bool is_reader =
+      attached_ && attached_->has_unanswered_read() && may_lease_for_reads(context_, metadata_);
+  if (record.lease().host() != host && !has_copy_on_host(record, host) && !is_reader) {
     return TimePoint::max();
   }
   const std::uint32_t exponent =

@@ -57,7 +57,9 @@ Status acquire_lease(proto::VolumeRecord& record, const Request& request) {
     return make_error(ErrorCode::kInvalidArgument, "caller.host is empty");
   }
   if (host != record.attachment().host()) {
-    if (host != record.lease().host() && !has_copy_on_host(record, host)) {
+    // The other host of a migration serves its reads from the backend.
+    const bool is_reader = record.fragments().empty() && get_export_id(record, host) != 0;
+    if (host != record.lease().host() && !has_copy_on_host(record, host) && !is_reader) {
       return make_error(ErrorCode::kPermissionDenied,
                         "volume={}: host={} is not attached and holds neither the lease nor a copy",
                         record.name(), host);

@@ -85,16 +85,90 @@ TEST_F(MigrationTest, ReadsOfDestinationSeeWritesOfSourceAndDoNotMoveLease) {
   EXPECT_EQ(volume.migration_destination(), destination->name);
 }
 
-TEST_F(MigrationTest, ProblemNamesTheCommandThatServesAReaderWhoseOtherHostIsDead) {
+TEST_F(MigrationTest, DestinationReadsWhileTheSourceIsCutOffAndTheMigrationContinues) {
   start_prepared();
   cluster->get_fabric().set_isolated(owner->name, true);
   Future<Result<int>> read = get_guest(*destination).read_block(0);
   simulator->run_for(10s);
   EXPECT_THAT(show_volume().problem(), HasSubstr("--commit"));
-  expect_at_most("waiting_read_count", read.is_ready() ? 0 : 1, 0,
-                 ExpectedFailure{.regression_limit = 1});
+  ASSERT_TRUE(read.is_ready());
+  EXPECT_EQ(*read.take_value(), 1);
+  EXPECT_EQ(read_record().migration().phase(), Migration::PREPARED);
+
+  cluster->get_fabric().set_isolated(owner->name, false);
+  ASSERT_OK(write_block(*owner, 0, 2));
+  EXPECT_EQ(read_block(*destination, 0), 2);
+  ASSERT_OK(write_block(*destination, 0, 3));
+  EXPECT_TRUE(wait_for_phase(Migration::COMPLETED));
+}
+
+TEST_F(MigrationTest, DestinationThatMirrorsTheDeadSourceReadsAndThenWrites) {
+  start_with_one_block();
+  ASSERT_OK(prepare_migration(*mirror));
+  cluster->crash_node(*owner, CrashMode::kPowerLoss);
+  EXPECT_EQ(read_block(*mirror, 0), 1);
+  ASSERT_OK(write_block(*mirror, 0, 2));
+  EXPECT_EQ(read_block(*mirror, 0), 2);
+}
+
+TEST_F(MigrationTest, SourceReadsWhileTheDestinationIsDeadAndTheMigrationContinues) {
+  start_prepared();
+  ASSERT_OK(commit_migration());
+  cluster->crash_node(*destination, CrashMode::kPowerLoss);
+  EXPECT_EQ(read_block(*owner, 0), 1);
+  EXPECT_EQ(read_record().migration().phase(), Migration::MOVED);
+
+  cluster->start_node(*destination);
+  ASSERT_TRUE(simulator->run_until(
+      [&] { return read_record().lease().host() == destination->name; }, kTimeout));
+  ASSERT_OK(write_block(*destination, 0, 2));
+  EXPECT_EQ(run_operation(get_guest(*owner).read_block(0)).get_status().get_code(),
+            ErrorCode::kFenced);
+}
+
+TEST_F(MigrationTest, ReaderThatHasNotLearnedOfTheSourcesReturnGetsNoStaleData) {
+  start_prepared();
+  cluster->get_fabric().set_isolated(owner->name, true);
+  ASSERT_EQ(read_block(*destination, 0), 1);
+  set_managers_reachable(*destination, false);
+  cluster->get_fabric().set_isolated(owner->name, false);
+  cluster->get_fabric().set_partitioned(owner->name, destination->name, true);
+  ASSERT_OK(write_block(*owner, 0, 2));
+  Future<Result<int>> read = get_guest(*destination).read_block(0);
+  simulator->run_for(10s);
+  EXPECT_FALSE(read.is_ready());
+
+  set_managers_reachable(*destination, true);
+  cluster->get_fabric().set_partitioned(owner->name, destination->name, false);
+  EXPECT_EQ(*run_operation(std::move(read)), 2);
+}
+
+TEST_F(MigrationTest, ReaderDoesNotTakeTheLeaseFromAHostThatOnlyItCannotReach) {
+  start_prepared();
+  const std::uint64_t lease_epoch = read_record().lease().epoch();
+  cluster->get_fabric().set_partitioned(owner->name, destination->name, true);
+  const Future<Result<int>> read = get_guest(*destination).read_block(0);
+  simulator->run_for(30s);
+  EXPECT_EQ(read_record().lease().epoch(), lease_epoch);
+}
+
+TEST_F(MigrationTest, ReaderWaitsForTheOperatorUntilTheUpgradeIsFinalized) {
+  options.is_finalized = false;
+  start_prepared();
+  cluster->crash_node(*owner, CrashMode::kPowerLoss);
+  Future<Result<int>> read = get_guest(*destination).read_block(0);
+  simulator->run_for(30s);
+  EXPECT_FALSE(read.is_ready());
   ASSERT_OK(commit_migration());
   EXPECT_EQ(*run_operation(std::move(read)), 1);
+}
+
+TEST_F(MigrationTest, AbortEndsTheLeaseOfAReader) {
+  start_prepared();
+  cluster->crash_node(*owner, CrashMode::kPowerLoss);
+  ASSERT_EQ(read_block(*destination, 0), 1);
+  ASSERT_OK(abort_migration());
+  EXPECT_TRUE(simulator->run_until([&] { return read_record().lease().host().empty(); }, kTimeout));
 }
 
 // The source is cut off with an admitted write, and the destination has read its block.
@@ -143,6 +217,16 @@ TEST_F(AdmittedWriteTest, WriteOfClosedConnectionDoesNotTakeVolumeBack) {
   ASSERT_EQ(read_record().migration().phase(), Migration::MOVED);
   EXPECT_EQ(read_block(*owner, 0), 1);
   ASSERT_OK(write_block(*destination, 1, 2));
+  EXPECT_EQ(read_block(*destination, 0), 1);
+}
+
+TEST_F(AdmittedWriteTest, WriteOfClosedConnectionDoesNotFollowAReadUnderTheDestinationsLease) {
+  start_prepared();
+  cluster->get_fabric().set_isolated(owner->name, true);
+  admitted_write = get_guest(*owner).get_volume().modify_range({0, kBlockSize}, {}, kSubmitterId);
+  close_connection();
+  ASSERT_EQ(read_block(*destination, 0), 1);
+  end_partition();
   EXPECT_EQ(read_block(*destination, 0), 1);
 }
 
