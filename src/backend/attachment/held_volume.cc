@@ -148,10 +148,6 @@ class HeldVolume final : public CommittingVolume {
       layers_->set_rate(rate);
     }
   }
-  void charge_image_reads(std::uint64_t paid_io_count) override {
-    store_->get_pacer().get_guest_pacer().charge_image_reads(static_cast<double>(paid_io_count),
-                                                             clients_.loop.get_time());
-  }
   void record_split_reads(std::uint64_t paid_io_count) override {
     store_->get_pacer().get_guest_pacer().record_split_reads(static_cast<double>(paid_io_count),
                                                              clients_.loop.get_time());
@@ -199,6 +195,7 @@ class HeldVolume final : public CommittingVolume {
     state.is_space_exhausted = clients_.groups.get_space().is_exhausted;
     if (const VolumeUsage usage = volume_->get_usage(); usage.is_known) {
       state.live_bytes = usage.live_bytes;
+      state.has_retained_garbage = usage.has_retained_garbage;
     }
     const proto::Root& root = volume_->get_root();
     state.key_id = root.key_id();

@@ -92,7 +92,7 @@ TEST_F(StripeDestageTest, RootIsTheVolumeAsOfItsDestagedSequence) {
                                          PeerIdentity{"reader", "manager"}),
       cluster->get_manager_endpoints());
   const auto volume = backend->open_stripe_volume(VolumeId{record.id()}, Epoch{record.epoch() + 1},
-                                                  record.root_group_id());
+                                                  record.root_group_id(), record.paid_iops());
   const Result<RootState> root = run_operation(volume->acquire_root({}, {}));
   ASSERT_OK(root.get_status());
   const std::uint64_t destaged = to_integer(root->destaged_sequence);
@@ -257,10 +257,11 @@ TEST_F(StripeDestageTest, OverwriteOfAnUnreadableRecordLetsDestageContinue) {
   EXPECT_EQ(read_block(*owner, 0), 2);
 }
 
-TEST_F(StripeDestageTest, DetachCollectsTheGarbage) {
+// RetainedGarbageTest covers a volume with more than 16 stripes of garbage above the allowance.
+TEST_F(StripeDestageTest, DetachCollectsASmallAmountOfGarbage) {
   start_cluster();
   ASSERT_NO_FATAL_FAILURE(write_range({0, 2048}, 1));
-  for (std::uint64_t block = 0; block < 2048; block += 3) {
+  for (std::uint64_t block = 0; block < 2048; block += 4) {
     ASSERT_OK(write_block(*owner, block, 2));
   }
   ASSERT_NO_FATAL_FAILURE(detach_and_release());
