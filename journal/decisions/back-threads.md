@@ -36,8 +36,8 @@ on a full host. A polling thread takes a whole core from the guests, and each th
 ## Four cores
 
 `full-host-large --scale 0.25` at 60,000, one run of 8 s each. That version of the scenario had drives so small that the dirty budgets shrank, and stripes were
-11% full. So every layout was overloaded, the back thread's work was twice the usual, and the rows show only **how much a layout gains when the back thread is the limit**.
-Commit c33e3d02 has the experiment.
+11% full. So every layout was overloaded, the back thread took 47 µs for a request instead of about 29, and the rows show only **how much a layout gains when the back thread is the limit**.
+Commit 0375d15d has the experiment, which ran together with a draft of the garbage allowances.
 
 | Shards + back threads | Served | Shards busy | Back threads busy |
 |---|---|---|---|

@@ -47,9 +47,12 @@ a tick of 10 ms that all reads share, and only then does it create the timers fo
 The clock is read three times in the piece instead of about thirty, most of which searched the group for congestion although no drive had a price. A read of one block with a cached leaf takes
 8 frames on the back thread instead of 16, so it is not yet one object.
 
+The times of reads are medians of three alternating runs on four CPUs of a busy machine, so the first gain is within their range.
+
 | Change | Its own gain |
 |---|---|
-| The above, with a hash index of the stripe table and inline vectors | See below |
+| The above, with a hash index of the stripe table and inline vectors | User time for a cold 4 KiB read at depth 64: 18.1 (17.5 to 23.9) to 15.3 µs (12.1 to 19.9). For 1 MiB of aged data: 1,460 to 1,180 µs |
+| The queue and the varints below, together | 15.3 to 13.5 µs, and 1,180 to 1,040. **The kernel's time for 1 MiB rose from 490 to 700 µs**, because a batch of 32 calls shares fewer sends |
 | Varints without a branch on their length | Decoding and encoding a fragmented leaf: 12.2 to 6.9 µs, 11.9 to 8.5 and 12.5 to 9.5 for three kinds of leaf, on a busy machine. One run of the old code took 8.5 for the first |
 | A confirmation asks `k` drives, and the others after a denial or 5 ms | 8 calls instead of 11 for a stripe, and 1 instead of 3 for a replicated one. A silent drive delays a commit by 5 ms until it is suspected |
 
@@ -57,7 +60,7 @@ The clock is read three times in the piece instead of about thirty, most of whic
 
 | Idea | Why |
 |---|---|
-| An index within a cached leaf | A lookup takes 1.6 µs. A version of a leaf gets about three lookups before a checkpoint or an eviction ends it, and the index would cost two |
+| An index within a cached leaf | A lookup takes 1.6 µs. A version of a leaf gets an estimated three lookups before a checkpoint or an eviction ends it, and the index would cost two |
 | One vectored call for each drive | Calls to a server within one poll already share a send. With 300 servers, few reads have a drive in common |
 | Confirm a stripe only at the commit that adds it, or accept a recent acknowledgement instead | An estimated 2% of the thread with spans of 0.3 s, and nothing with those of a production cache. Both change the commit protocol |
 | Cache the decoded groups and the connections by drive | 1.4% of the profile, for a copy that every change of the table must invalidate |
