@@ -9,6 +9,7 @@ from pathlib import Path
 
 from guest import Guest
 from local_cluster import KIB, MIB, LocalCluster, Volume, run_program, wait_until
+from metrics_client import get_metrics_urls, get_value, scrape_node
 from nbd_client import connect_nbd, find_data_extents, verify_bytes, write_bytes
 from volume_state import wait_for_report
 
@@ -208,6 +209,28 @@ def test_planned_restart_keeps_cached_blocks_unless_volume_was_written(
     source.destage()
     cluster.start_node("host0")
     verify_bytes(source.attach("host0", "--force").nbd_uri, new_contents)
+
+
+def test_clones_on_three_back_threads_keep_their_writes_across_a_crash(
+    unstarted_cluster: LocalCluster,
+) -> None:
+    cluster = unstarted_cluster
+    cluster.start("--host-shards", 2, "--host-back-threads", 3)
+    image_contents = random.randbytes(8 * MIB)
+    source = create_source(cluster, image_contents)
+    image = create_image(source)
+    source.detach()
+    prefixes = [(cluster.create_clone(image).attach(), random.randbytes(MIB)) for _ in range(3)]
+    for clone, prefix in prefixes:
+        write_bytes(clone.nbd_uri, prefix)
+        clone.destage()
+    cluster.kill_nodes(["host0"])
+    cluster.start_node("host0")
+    for clone, prefix in prefixes:
+        verify_bytes(clone.attach().nbd_uri, prefix + image_contents[len(prefix):])
+    text = scrape_node(get_metrics_urls(cluster)["host0"])
+    for index in range(3):
+        assert get_value(text, f'host_back_busy_seconds_total{{thread="{index}"}}') > 0
 
 
 def test_discards_and_deletions_free_storage_space(cluster: LocalCluster) -> None:

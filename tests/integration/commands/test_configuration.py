@@ -65,6 +65,7 @@ def test_valid_file_is_accepted_from_any_directory(config_path: Path, text: str)
         ('rack = "r1"', "rack = 1", ":2: rack: expected a quoted string"),
         ('rack = "r1"', "rack = r1", ":2: invalid UTF-8 TOML"),
         ("shards = 2", "shards = 0", ":5: shards: '0' is not an integer from 1 to 64"),
+        ("shards = 2", "back_threads = 0", ":5: back_threads: '0' is not an integer from 1 to 64"),
         ("shards = 2", "shards = true", ":5: shards: expected a number"),
         ("shards = 2", "destage_delay = 200", ":5: destage_delay: '200' is not a duration"),
         ("shards = 2", 'leaf_cache_size = "4KiB"', ":5: leaf_cache_size: '4KiB' is not a size"),
