@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "base/cluster_version.h"
 #include "base/future.h"
 #include "base/status.h"
 #include "base/types.h"
@@ -43,6 +44,9 @@ class EventLoop {
   virtual void record_small_write() {}
 
   virtual std::uint64_t generate_random() = 0;
+
+  // Of the process that this loop belongs to.
+  virtual ClusterVersion& get_cluster_version() = 0;
 
   Future<> sleep_for(Duration duration) { return sleep_until(get_time() + duration); }
 };

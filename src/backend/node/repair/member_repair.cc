@@ -5,6 +5,7 @@
 
 #include "backend/node/repair/row_repair.h"
 #include "base/probe.h"
+#include "proto/stripe_repair.pb.h"
 
 namespace twinblk::stripe {
 namespace {
@@ -22,6 +23,11 @@ constexpr Duration kMaxExclusionInterval = 30s;
 constexpr std::size_t kExclusionBatchSize = 256;
 // Under load a group's digests often differ, so listing may take only a small share of the time.
 constexpr Duration kListingIntervalPerEntry = 20us;
+// The managers expect a missing unit's report after two rounds, so a difference is sampled again
+// within its round.
+constexpr int kMaxSampleCount = 8;
+constexpr Duration kSampleInterval = 8ms;
+constexpr Duration kSamplingTimeout = 100ms;
 
 MemberMask select_members(const UnitGroup& group, proto::GroupMember::State state) {
   MemberMask members = 0;
@@ -61,13 +67,18 @@ std::uint64_t MemberRepair::count_unusable_units() const {
   return count;
 }
 
-bool MemberRepair::needs_listing(const Digests& digests) const {
-  const GroupSummary& own = get_group_summary(context_.drive, group_.id);
+bool MemberRepair::is_listing_incomplete() const {
   const bool has_new_member = (answering_members_ & ~listed_members_) != 0;
-  if (is_listing_outdated_ || count_unusable_units() != known_unusable_count_ ||
-      (has_new_member && (needs_fenced_listing() || !entries_.empty()))) {
-    return true;
-  }
+  return is_listing_outdated_ || count_unusable_units() != known_unusable_count_ ||
+         (has_new_member && (needs_fenced_listing() || !entries_.empty()));
+}
+
+bool MemberRepair::is_difference_known(std::size_t member_index, std::uint64_t digest) const {
+  const std::uint64_t difference = digest - get_group_summary(context_.drive, group_.id).digest;
+  return difference == known_differences_[member_index] || (difference == 0 && entries_.empty());
+}
+
+MemberMask MemberRepair::find_differing_members(const Digests& digests) const {
   // Joining and outgoing members always differ, so they count only if the others are too few.
   MemberMask members = select_members(group_, proto::GroupMember::IN_SYNC) | MemberMask{1}
                                                                                  << own_index_;
@@ -76,15 +87,55 @@ bool MemberRepair::needs_listing(const Digests& digests) const {
     members = answering_members_;
   }
   for (std::size_t index = 0; index < group_.members.size(); ++index) {
-    if (index == own_index_ || (members >> index & 1) == 0) {
-      continue;
-    }
-    const std::uint64_t difference = *digests[index] - own.digest;
-    if (difference != known_differences_[index] && (difference != 0 || !entries_.empty())) {
-      return true;
+    if ((members >> index & 1) != 0 &&
+        (index == own_index_ || is_difference_known(index, *digests[index]))) {
+      members &= ~(MemberMask{1} << index);
     }
   }
-  return false;
+  return members;
+}
+
+// A missing unit changes every later sample, so one with the known difference rules it out.
+Future<bool> MemberRepair::check_difference_repeats(std::size_t member_index) {
+  ServerContext& server = context_.server;
+  const DriveId drive_id = group_.members[member_index].drive_id;
+  proto::GetGroupDigestsRequest request;
+  auto& member = *request.add_members();
+  member.set_drive_id(to_integer(drive_id));
+  member.set_group_id(to_integer(group_.id));
+  const CallOptions options{.timeout = 1s};
+  for (int count = 0; count < kMaxSampleCount; ++count) {
+    co_await server.loop.sleep_for(kSampleInterval);
+    if (server.groups.find_drive(drive_id) == nullptr) {
+      break;
+    }
+    auto call = server.rpc_client.call<proto::GetGroupDigestsResponse>(
+        server.groups.get_endpoint(drive_id), request, options);
+    const Result<Message<proto::GetGroupDigestsResponse>> response = co_await call;
+    if (response.is_ok() && response->body.digests_size() == 1 &&
+        response->body.digests(0).is_available() &&
+        is_difference_known(member_index, response->body.digests(0).digest())) {
+      co_return false;
+    }
+  }
+  co_return true;
+}
+
+Future<bool> MemberRepair::check_differences_repeat(MemberMask members) {
+  Future<> timer = context_.server.loop.sleep_for(kSamplingTimeout);
+  std::vector<Future<bool>> checks;
+  for (std::size_t index = 0; index < group_.members.size(); ++index) {
+    if ((members >> index & 1) != 0) {
+      checks.push_back(check_difference_repeats(index));
+    }
+  }
+  for (Future<bool>& check : checks) {
+    co_await wait_for_any(check, timer);
+    if (!check.is_ready() || check.get_value()) {
+      co_return true;
+    }
+  }
+  co_return false;
 }
 
 void MemberRepair::compare_digests(const Digests& digests) {
@@ -100,16 +151,23 @@ void MemberRepair::compare_digests(const Digests& digests) {
   for (auto entry = entries_.begin(); queue_.empty() && entry != entries_.end();) {
     erase_if_resolved(entry++);
   }
-  const bool is_different = needs_listing(digests);
+  const MemberMask differing_members = find_differing_members(digests);
+  const bool is_different = is_listing_incomplete() || differing_members != 0;
   is_compared_ |= is_covered && !is_different;
   // The queued rebuilds finish first, unless a source has failed.
   const bool is_due = (context_.server.loop.get_time() >= next_listing_time_ &&
                        (queue_.empty() || is_listing_outdated_)) ||
                       (is_covered && !is_compared_);
-  update_ = update_missing_units(is_different && is_due);
+  update_ = update_missing_units(is_different && is_due,
+                                 is_compared_ && !is_listing_incomplete() ? differing_members : 0);
 }
 
-Future<> MemberRepair::update_missing_units(bool lists_members) {
+Future<> MemberRepair::update_missing_units(bool lists_members, MemberMask doubtful_members) {
+  const TimePoint start_time = context_.server.loop.get_time();
+  if (lists_members && doubtful_members != 0) {
+    lists_members = co_await check_differences_repeat(doubtful_members);
+  }
+  const Duration delay = context_.server.loop.get_time() - start_time;
   if (lists_members) {
     const Semaphore::Permit permit = co_await context_.listings.acquire();
     COUNT_PROBE("repair.group_listed");
@@ -120,12 +178,12 @@ Future<> MemberRepair::update_missing_units(bool lists_members) {
       is_listing_outdated_ = true;
       co_return;
     }
-    apply_listing(*std::move(listing));
+    apply_listing(*std::move(listing), delay);
   }
   co_await check_exclusions();
 }
 
-void MemberRepair::apply_listing(GroupListing listing) {
+void MemberRepair::apply_listing(GroupListing listing, Duration delay) {
   const TimePoint now = context_.server.loop.get_time();
   next_listing_time_ =
       now + kListingIntervalPerEntry * static_cast<std::int64_t>(listing.entry_count);
@@ -141,12 +199,18 @@ void MemberRepair::apply_listing(GroupListing listing) {
   for (const auto& [id, unit] : listing.missing_units) {
     known_unusable_count_ += unit.is_unusable() ? 1 : 0;
     auto previous = previous_entries.extract(id);
-    Entry entry = previous ? previous.mapped() : Entry{.discovery_time = now};
+    Entry entry = previous ? previous.mapped() : Entry{.discovery_time = now - delay};
     if (entry.stage == Stage::kQueued || (unit.sources & ~entry.unit.sources) != 0) {
       entry.next_check_time = now;
     }
     entry.stage = entry.stage == Stage::kQueued ? Stage::kNeeded : entry.stage;
     entry.unit = unit;
+    if (compute_margin(unit) >= 0) {
+      entry.loss_evidence = LossEvidence::kNone;
+    } else if (entry.loss_evidence == LossEvidence::kChecked) {
+      entry.loss_evidence = LossEvidence::kRelisted;
+      entry.next_check_time = now;
+    }
     entry.is_overdue |= !is_compared_ || unit.is_unusable();
     erase_if_resolved(entries_.emplace_hint(entries_.end(), id, entry));
   }
@@ -276,13 +340,40 @@ Future<> MemberRepair::check_references(std::vector<StripeId> ids) {
            (!entry->second.is_overdue &&
             now < entry->second.discovery_time + kIncompleteStripeTimeout / 2);
   });
-  const std::vector<StripeId> unreferenced_ids =
-      co_await context_.exclusions.find_unreferenced_stripes(ids);
+  const std::map<StripeId, bool> references = co_await context_.exclusions.check_references(ids);
   for (const StripeId& id : ids) {
     if (const auto entry = entries_.find(id); entry != entries_.end()) {
-      entry->second.is_unreferenced = std::ranges::count(unreferenced_ids, id) != 0;
+      const auto reference = references.find(id);
+      record_reference(entry->second, reference != references.end()
+                                          ? std::optional(reference->second)
+                                          : std::nullopt);
     }
   }
+}
+
+void MemberRepair::record_reference(Entry& entry, std::optional<bool> is_referenced) {
+  const bool was_referenced = std::exchange(entry.is_referenced, is_referenced) == true;
+  if (entry.loss_evidence == LossEvidence::kProven && is_referenced != false) {
+    return;
+  }
+  if (is_referenced == true && was_referenced && entry.loss_evidence == LossEvidence::kRelisted) {
+    entry.loss_evidence = LossEvidence::kProven;
+  } else if (is_referenced == false && are_silent_members_in_one_rack()) {
+    entry.loss_evidence = LossEvidence::kNone;
+  } else if (is_referenced == true || entry.loss_evidence != LossEvidence::kRelisted) {
+    entry.loss_evidence = LossEvidence::kChecked;
+    is_listing_outdated_ = true;
+  }
+}
+
+// Without a proof, the report only keeps the silent members that could complete the stripe.
+bool MemberRepair::is_reported_as_lost(const Entry& entry) const {
+  const MemberMask silent_members = ~(listed_members_ & answering_members_);
+  const UnitMask silent_units = get_member_units(group_, silent_members);
+  const UnitMask units = get_member_units(group_, entry.unit.sources | entry.unit.damaged_sources);
+  return entry.loss_evidence == LossEvidence::kProven ||
+         (entry.loss_evidence == LossEvidence::kRelisted && silent_units != 0 &&
+          std::cmp_greater_equal(std::popcount(units | silent_units), group_.code.data_count));
 }
 
 bool MemberRepair::are_silent_members_in_one_rack() const {
@@ -355,6 +446,7 @@ void MemberRepair::describe_member(proto::GroupStatus& status) const {
   const TimePoint now = context_.server.loop.get_time();
   const std::uint64_t unusable_count = count_unusable_units();
   std::uint64_t missing_count = unusable_count - std::min(unusable_count, known_unusable_count_);
+  std::uint64_t unobtainable_count = 0;
   std::uint64_t lost_count = 0;
   bool has_unchecked_entry = false;
   bool has_repairable_loss = false;
@@ -378,12 +470,15 @@ void MemberRepair::describe_member(proto::GroupStatus& status) const {
                                                   !context_.drive.was_recently_deleted(id));
     } else if (entry.stage != Stage::kNeeded || compute_margin(entry.unit) >= 0) {
       ++missing_count;
-    } else if (entry.is_unreferenced && ignores_unreferenced) {
+    } else if (entry.is_referenced == false && ignores_unreferenced) {
       COUNT_PROBE("repair.unreferenced_stripe_ignored");
     } else if (entry.is_overdue || age >= kIncompleteStripeTimeout) {
       ++missing_count;
       // A stored unit is not in transit, and each version of the group resets the age.
-      lost_count += age >= kLossDelay || entry.unit.is_damaged ? 1 : 0;
+      if (age >= kLossDelay || entry.unit.is_damaged) {
+        ++unobtainable_count;
+        lost_count += is_reported_as_lost(entry) ? 1U : 0U;
+      }
       uncopied_members |= entry.unit.holders & ~entry.copied_members;
       has_repairable_loss |= get_row_sources(entry) != 0;
     } else {
@@ -400,8 +495,8 @@ void MemberRepair::describe_member(proto::GroupStatus& status) const {
   const bool are_all_listed =
       std::cmp_equal(std::popcount(listed_members_ & answering_members_), group_.members.size());
   status.set_lacks_only_lost_units(is_compared_ && !has_unchecked_entry && are_all_listed &&
-                                   !has_repairable_loss && lost_count > 0 &&
-                                   missing_count == lost_count);
+                                   !has_repairable_loss && unobtainable_count > 0 &&
+                                   missing_count == unobtainable_count);
   status.set_missing_unit_count(missing_count);
   status.set_lost_unit_count(lost_count);
   status.set_lacks_space(lacks_space_ && missing_count > 0);

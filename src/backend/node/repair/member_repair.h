@@ -37,7 +37,8 @@ class MemberRepair {
 
   const UnitGroup& get_group() const { return group_; }
 
-  // Starts a listing if the members' digests show a difference that the previous one did not.
+  // Starts a listing if the members' digests show a difference that the previous one did not,
+  // and that is not only a stripe in transit.
   void compare_digests(const Digests& digests);
   // After a pause, this member may have been skipped for long.
   void require_comparison() { is_compared_ = false; }
@@ -60,6 +61,14 @@ class MemberRepair {
     kQueued,
     kRebuilding,
   };
+  // The steps that prove the loss of a stripe with too few units. A listing alone may have seen it
+  // in transit or during its deletion, so it must lie between two checks that find it referenced.
+  enum class LossEvidence : std::uint8_t {
+    kNone,
+    kChecked,   // Its root was asked.
+    kRelisted,  // A listing that began afterwards has too few units too.
+    kProven,
+  };
   struct Entry {
     MissingUnit unit;
     TimePoint discovery_time;
@@ -67,7 +76,8 @@ class MemberRepair {
     Stage stage = Stage::kFound;
     // It was missing when this member could not assume that it had all earlier writes.
     bool is_overdue = false;
-    bool is_unreferenced = false;       // At its latest check.
+    LossEvidence loss_evidence = LossEvidence::kNone;
+    std::optional<bool> is_referenced;  // At its latest check, unless that failed.
     MemberMask failed_row_sources = 0;  // Decoding by rows from these has failed for good.
     MemberMask copied_members = 0;      // It has each readable page of their damaged units.
   };
@@ -75,7 +85,13 @@ class MemberRepair {
 
   // The stored units that are damaged or have another index.
   std::uint64_t count_unusable_units() const;
-  bool needs_listing(const Digests& digests) const;
+  // True if it needs a listing whatever the digests show.
+  bool is_listing_incomplete() const;
+  bool is_difference_known(std::size_t member_index, std::uint64_t digest) const;
+  MemberMask find_differing_members(const Digests& digests) const;
+  Future<bool> check_difference_repeats(std::size_t member_index);
+  // False if each of the members soon shows its known difference again.
+  Future<bool> check_differences_repeat(MemberMask members);
   // Negative if the unit cannot be obtained from the members that answer.
   int compute_margin(const MissingUnit& unit) const;
   // The sources with which decoding by rows may repair a unit of negative margin, or none.
@@ -84,11 +100,16 @@ class MemberRepair {
   bool are_silent_members_in_one_rack() const;
   // Erases the entry, and returns true, if the unit has arrived or its stripe was deleted.
   bool erase_if_resolved(Entries::iterator entry);
-  Future<> update_missing_units(bool lists_members);
-  void apply_listing(GroupListing listing);
+  // It omits the listing if `doubtful_members` are its only reason and their differences end.
+  Future<> update_missing_units(bool lists_members, MemberMask doubtful_members);
+  // The listing began `delay` after the comparison.
+  void apply_listing(GroupListing listing, Duration delay);
   Future<> check_exclusions();
   Future<> compare_outgoing_units(StripeId id);
   Future<> check_references(std::vector<StripeId> ids);
+  void record_reference(Entry& entry, std::optional<bool> is_referenced);
+  // For an entry of negative margin.
+  bool is_reported_as_lost(const Entry& entry) const;
 
   DriveRepairContext& context_;
   UnitGroup group_;
