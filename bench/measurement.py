@@ -134,7 +134,8 @@ def start_cluster(
         merged = merge_options(options, settings.cluster_options)
         host_count = get_option_value(merged, "--hosts", 3)
         shard_count = get_option_value(merged, "--host-shards", 1)
-        thread_count = shard_count + math.ceil(shard_count / SHARDS_PER_BACK_THREAD)
+        thread_count = shard_count + get_option_value(
+            merged, "--host-back-threads", math.ceil(shard_count / SHARDS_PER_BACK_THREAD))
         host_cpus = NODE_CPUS[:host_count * thread_count]
         drive_count = emulated_drive_count or host_count
         drive_cpus = NODE_CPUS[-drive_count:] if settings.medium == "emulated" else []
