@@ -164,7 +164,7 @@ class OpenStripeVolume final : public StripeVolume {
                       context_.stripes.get_stripe_count(),
                       context_.tree ? context_.tree->snapshot_block_count * kBlockSize : 0,
                       context_.tree != nullptr,
-                      context_.garbage.has_retained_garbage()};
+                      scheduler_.has_retained_garbage()};
     const auto add_stripe = [&usage](const StoredStripe& stripe) {
       usage.stored_bytes += stripe.pointer.page_count * kBlockSize;
       usage.raw_bytes += stripe.code.get_raw_bytes(stripe.pointer.page_count);

@@ -53,7 +53,7 @@ struct VolumeUsage {
   // The part of live_bytes that only snapshots see, as of the last checkpoint.
   std::uint64_t snapshot_bytes = 0;
   bool is_known = false;  // False until the map is loaded.
-  // The guest has written under this lease, and the garbage far exceeds that of an idle volume.
+  // The garbage far exceeds that of an idle volume, and collect_before_release() would leave it.
   bool has_retained_garbage = false;
 };
 

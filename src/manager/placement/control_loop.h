@@ -23,7 +23,6 @@ class ControlLoop {
 
   SuspensionMonitor& get_monitor() { return monitor_; }
   const std::optional<proto::ClusterSpace>& get_space() const { return space_.get_space(); }
-  bool is_space_scarce() const { return space_.is_space_scarce(); }
 
  private:
   Future<> run_rounds();

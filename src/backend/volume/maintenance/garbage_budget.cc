@@ -13,8 +13,6 @@ constexpr std::chrono::duration<double> kWriteTimeConstant = std::chrono::minute
 // The estimate omits this much after each checkpoint, or a small volume would need a round for each
 // commit.
 constexpr double kIgnoredStripeCount = 4;
-// Less garbage is cheaper to collect at once than under another lease.
-constexpr double kMinRetainedStripeCount = 16;
 
 }  // namespace
 
@@ -53,13 +51,6 @@ double GarbageBudget::estimate_live_page_count() const {
   return live_count - overwrite_fraction_ * std::max(live_count - merged_live_count_ -
                                                          kIgnoredStripeCount * stripe_page_count_,
                                                      0.0);
-}
-
-bool GarbageBudget::has_retained_garbage() const {
-  return total_block_count_ > 0 &&
-         static_cast<double>(totals_.data_unit_page_count) >
-             (1 + kIdleGarbageAllowance) * static_cast<double>(totals_.live_page_count) +
-                 kMinRetainedStripeCount * stripe_page_count_;
 }
 
 }  // namespace twinblk::stripe

@@ -31,8 +31,6 @@ class GarbageBudget {
   // Only a checkpoint finds the overwritten pages. This assumes that the blocks since the last one
   // overwrite as many as those before it, so that collection follows the writes evenly.
   double estimate_live_page_count() const;
-  // See VolumeUsage.
-  bool has_retained_garbage() const;
 
  private:
   const StripeTable::Totals& totals_;
