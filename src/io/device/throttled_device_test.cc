@@ -18,7 +18,9 @@ struct RecordingLoop final : EventLoop {
   }
   Future<> yield() override { return {}; }
   std::uint64_t generate_random() override { return 0; }
+  ClusterVersion& get_cluster_version() override { return cluster_version; }
 
+  ClusterVersion cluster_version;
   TimePoint now;
   std::vector<Duration> deadlines;
 };

@@ -76,8 +76,7 @@ Future<Result<Blockers>> list_etcd_blockers(ManagerContext& context, const Names
   if (stopping_count == 0) {
     co_return blockers;
   }
-  // It has the members that answer.
-  auto member_query = context.store.list_certificate_lifetimes();
+  auto member_query = context.store.list_member_certificates();
   const std::vector<Status> errors = co_await context.store.list_member_errors();
   const auto members = co_await member_query;
   for (const Status& error : errors) {

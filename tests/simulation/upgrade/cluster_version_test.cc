@@ -146,7 +146,7 @@ TEST_F(ClusterVersionTest, NodeWithoutAManagerTakesNoFrameOfTheNewVersion) {
 TEST_F(ClusterVersionTest, RestoreOfAnEarlierEtcdKeepsTheFinalization) {
   ASSERT_OK(finalize_upgrade());
   replace_etcd(etcd_snapshot, kAllTypes);
-  ASSERT_OK(restore_backup().get_status());
+  ASSERT_TRUE(restore_backup().is_ok());
   expect_release_everywhere(kCurrentRelease);
 }
 
@@ -167,7 +167,7 @@ TEST_F(ClusterVersionTest, LabelsAloneKeepTheFinalization) {
   simulator.run_for(5s);
   EXPECT_THAT(std::string(show_volume("volume0").get_status().get_message()),
               HasSubstr("the finalized upgrade to 0.2.0"));
-  ASSERT_OK(restore_backup().get_status());
+  ASSERT_TRUE(restore_backup().is_ok());
   EXPECT_EQ(cluster.read_cluster_release(), kCurrentRelease);
 }
 
@@ -176,7 +176,7 @@ TEST_F(ClusterVersionTest, RestoreIntoAnEmptyEtcdDoesNotFinalize) {
   restart_node("storage0", kPreviousRelease);
   ASSERT_OK(verify_recovery());
   replace_etcd(make_empty_etcd(), kAllTypes);
-  ASSERT_OK(restore_backup().get_status());
+  ASSERT_TRUE(restore_backup().is_ok());
   expect_release_everywhere(kPreviousRelease);
 }
 
