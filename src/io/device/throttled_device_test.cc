@@ -20,7 +20,7 @@ struct RecordingLoop final : EventLoop {
   std::uint64_t generate_random() override { return 0; }
   ClusterVersion& get_cluster_version() override { return cluster_version; }
 
-  ClusterVersion cluster_version;
+  ClusterVersion cluster_version{kCurrentRelease};
   TimePoint now;
   std::vector<Duration> deadlines;
 };
