@@ -33,6 +33,8 @@ import the libraries of the earlier reproducers, which are not in this repositor
 | [fleet-scale](decisions/fleet-scale.md) | What broke first in a simulated fleet |
 | [partner-selection](decisions/partner-selection.md) | Choosing the hosts to mirror to |
 | [upgrade](decisions/upgrade.md) | The order of restarts across a protocol change, and the fixture of released data |
+| [cluster-version](decisions/cluster-version.md) | One version in frames, labels and etcd; finalization and its races; `node check-stop` |
+| [metadata-at-size](decisions/metadata-at-size.md) | The metadata of 350,000 volumes and five million snapshots |
 | [local-cluster](decisions/local-cluster.md) | Process liveness, ports and readiness of a local cluster |
 | [platform-drivers](decisions/platform-drivers.md) | When a driver may fence, Nova without a patch, and a block device without a kernel module |
 
@@ -55,6 +57,8 @@ import the libraries of the earlier reproducers, which are not in this repositor
 | [destage-delay](decisions/destage-delay.md) | How long a write stays in the log |
 | [read-cache](decisions/read-cache.md) | The index layout, S3-FIFO against ARC, read-ahead and admission |
 | [read-cache-writes](decisions/read-cache-writes.md) | Fewer device writes: admission at the second miss, adjacent slots, and updates against hit rates |
+| [read-cache-runs](decisions/read-cache-runs.md) | Gathering an extent's blocks within their set, against a cache that appends |
+| [shard-choice](decisions/shard-choice.md) | Spreading volumes over shards, and why the key stays permanent |
 | [images](decisions/images.md) | Copies against layers, the cut, sharing between shards and striping |
 | [warm-restart](decisions/warm-restart.md) | Keeping the read cache across a planned stop |
 | [planned-stop](decisions/planned-stop.md) | Sealing fragments before a host exits, and why a rollback of both copies cannot be refused |
@@ -111,6 +115,10 @@ import the libraries of the earlier reproducers, which are not in this repositor
 | [log-format-cost](decisions/log-format-cost.md) | A full host's latency with write log format 2 and the witness |
 | [stripe-destage](decisions/stripe-destage.md) | Commits of exact spans, anchors, and admission in a full cluster |
 | [stripe-client-and-repair](decisions/stripe-client-and-repair.md) | When a stripe write ends, hedged reads, and how members find missing units |
+| [back-thread](decisions/back-thread.md) | The back thread's roofline at a full host's rate |
+| [back-threads](decisions/back-threads.md) | The count of back threads, the assignment of volumes, and four layouts on four cores |
+| [read-misses](decisions/read-misses.md) | A queue of reads by volume, and a piece without timers |
+| [digest-sampling](decisions/digest-sampling.md) | Listing a group only when a difference persists |
 
 ## I/O and transport
 
@@ -147,6 +155,8 @@ import the libraries of the earlier reproducers, which are not in this repositor
 | [reported-faults](decisions/reported-faults.md) | Faults reported for other systems, as tests |
 | [protocol-fuzzing](decisions/protocol-fuzzing.md) | Fuzzing the protocols and the storage device |
 | [load-generator](decisions/load-generator.md) | Open-loop load that verifies overlapping requests |
+| [production-benchmark](decisions/production-benchmark.md) | A full host with production's ratios, and its table of time without a tracer |
+| [rate-tests](decisions/rate-tests.md) | Rate simulations on many seeds against a baseline, and independent random streams |
 | [ci-time](decisions/ci-time.md) | Precompiled headers, batched clang-tidy and ThreadSanitizer |
 | [flaky-tests](decisions/flaky-tests.md) | An integration test that failed once in CI, and the guesses that were tested |
 | [storage-fix-mutations](decisions/storage-fix-mutations.md) | Whether the tests of the storage fixes fail without them |
@@ -164,4 +174,6 @@ import the libraries of the earlier reproducers, which are not in this repositor
 | [host-before-stripes](measurements/host-before-stripes.md) | Latency, isolation, overload, failover and migration with three replicas |
 | [fleet-before-stripes](measurements/fleet-before-stripes.md) | 2,400 real and simulated hosts with three replicas |
 | [first-stripe-runs](measurements/first-stripe-runs.md) | A full host, snapshots, images, backups and the drivers on stripes |
+| [host-time](measurements/host-time.md) | Where a full host's time goes |
+| [separate-machines](measurements/separate-machines.md) | The main job and 40% of the fleet on 39 machines |
 | [read-cache](measurements/read-cache.md) | Miss ratios on traces, scans and CPU time |
