@@ -81,6 +81,7 @@ class StorageRun {
     peer_.serve_response<proto::ListGroupUnitsRequest>(unit_list_);
     peer_.serve_response<proto::VerifyUnitRequest>(unit_copy_);
     peer_.serve_response<proto::ListRootsRequest>(root_list_);
+    peer_.serve_response<proto::ListDeletedVolumesRequest>(empty_response_);
     peer_.serve_response<proto::MergeRootsRequest>(empty_response_);
     restart_shard();
   }

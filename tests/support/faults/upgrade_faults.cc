@@ -24,7 +24,7 @@ Future<> FaultInjector::run_upgrade() {
   }
 }
 
-// An upgrade waits until the earlier program has ended.
+// An upgrade waits until the earlier program may be stopped, or the faults end.
 Future<> FaultInjector::install_release(SimulatedNode& node, Release release) {
   spdlog::info("operator: installing {} on {}", get_release_name(release), node.name);
   node.installed_release = release;
@@ -41,7 +41,7 @@ Future<> FaultInjector::install_release(SimulatedNode& node, Release release) {
     if (!node.process) {
       co_await loop_.sleep_for(random_.generate_duration(1ms, 300ms));
       cluster_.start_node(node);
-    } else if (release == kCurrentRelease) {
+    } else if (release == kCurrentRelease && is_injecting_) {
       co_await loop_.sleep_for(200ms);
     } else {
       break;

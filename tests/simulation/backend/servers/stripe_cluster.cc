@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "proto/volume_claims.pb.h"
+
 namespace twinblk::stripe::testing {
 
 StripeCluster::StripeCluster(StripeClusterOptions options)
@@ -116,6 +118,19 @@ void StripeCluster::register_manager_methods(RpcServer& rpc_server) {
           }
         }
         return Future<Result<Response>>::make_ready(Response());
+      });
+  // These managers have no volume records, so they confirm every claim.
+  using Deletions = Message<proto::ConfirmDeletionsResponse>;
+  rpc_server.register_method<proto::ConfirmDeletionsRequest, proto::ConfirmDeletionsResponse>(
+      {"storage"}, [](const PeerIdentity&, const auto& request) {
+        Deletions response;
+        *response.body.mutable_ranges() = request.body.ranges();
+        return Future<Result<Deletions>>::make_ready(std::move(response));
+      });
+  using RootGroup = Message<proto::GetRootGroupResponse>;
+  rpc_server.register_method<proto::GetRootGroupRequest, proto::GetRootGroupResponse>(
+      {"storage"}, [](const PeerIdentity&, const auto&) {
+        return Future<Result<RootGroup>>::make_ready(RootGroup());
       });
 }
 
