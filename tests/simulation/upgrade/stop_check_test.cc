@@ -107,7 +107,7 @@ TEST_F(StopCheckTest, RestartedStorageNodeCountsOnlyOnceItHasCaughtUp) {
     cluster->start_node(cluster->get_node(name));
   }
   simulator->run_for(3s);
-  EXPECT_THAT(check_stop({"storage1"}), HasSubstr("groups would"));
+  EXPECT_THAT(check_stop({"storage1"}), HasSubstr("would not stay readable"));
   cluster->get_fabric().heal_partitions();
   wait_until_stoppable({"storage1"});
 }
