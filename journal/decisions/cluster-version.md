@@ -82,3 +82,45 @@ The gate was the health `ok`, which one idle host that is down spoils. The check
 remain. A group must keep one complete unit more than a read needs: with exactly enough, a failure during
 the restart would stop reads. It uses the same comparison of unit digests as the health, so a drive that
 has missed writes without knowing it yet does not count.
+
+## Tests
+
+Deleting the fallbacks failed 14 simulations and a fuzz target. Their scripted managers and peers had never
+had `ConfirmDeletions`, `GetRootGroup` or `ListDeletedVolumes`, so those tests had run only the path for 4020294.
+
+| Mutation | Test that fails |
+|---|---|
+| A restore lowers the version | `RestoreOfAnEarlierEtcdKeepsTheFinalization`, `LabelsAloneKeepTheFinalization` |
+| An empty etcd's version takes effect at once | `RestoreIntoAnEmptyEtcdDoesNotFinalize` |
+| No frame waits for the labels | `NodeWithoutAManagerTakesNoFrameOfTheNewVersion`, and one of `RpcTest` |
+| A server serves an earlier program | Only `RpcTest`: in a cluster, that program still rejects the response's version |
+| The stop check counts a silent copy | `SilentOwnerBlocksItsMirrorAtOnce` |
+| It counts a drive that is catching up | `RestartedStorageNodeCountsOnlyOnceItHasCaughtUp`, once it named the blocker. At first the root groups' blocker hid the mutation |
+
+40 more unfinalized seeds of the random scenario passed. 36 of them finalized, and in 12 a rollback lost
+the race and was refused.
+
+The previous release is built from the repository's history, because a committed binary has 170 MB. The
+guess that ccache would share most objects with the main build was wrong: nearly every source includes
+`event_loop.h` or a changed message. A cold build should cost what one of the program does, about 100 s on
+32 cores; that was not measured. With a warm ccache it took 48 s on a busy machine.
+
+## Stalls
+
+The longest stall of a guest in `tests/previous_release`, in ms, with one NBD and one vhost-user guest at
+2,000 IOPS. All 14 processes shared 4 CPUs of a 32-core machine with a load average of 60 to 110, so these
+are upper bounds. The target is 500 ms.
+
+| Step | Disk | Disk, beside 3 other clusters | tmpfs |
+|---|---|---|---|
+| Restart of an etcd member | 98 | 524 | 62 |
+| Of a manager | 94 | 142 | 57 |
+| Of a storage node | 475 | 242 | 114 |
+| Of another host | 223 | 223 | 62 |
+| Of the guest's own host | **1,118** | **1,752** | **658** |
+| Finalization | 37 | 164 | 18 |
+
+The test restarts through `cluster start`, so two programs start in turn. With the host started directly, as
+systemd does, 8 restarts between the two releases on tmpfs stalled its guests for 302 to 447 ms. The cache
+had 48 MiB; the replay of a full production log was not measured. A stall that is independent of the start
+needs the new process to replay the log while the old one still serves.
