@@ -4,7 +4,7 @@
 
 Every release printed `0.1.0`. An independent tester (a model) started the programs of 4020294 in an
 upgraded cluster, and all joined with the health `ok`. Commit 377eef83 had already reverted a fix because
-an old host could overwrite its commits. Eleven places each guessed a peer's release from a missing
+an old host could overwrite its commits. About a dozen places each guessed a peer's release from a missing
 method or field, and one of them took `kUnsupported` for the confirmation of a deletion. The next changes
 of the log, the stripes and their protocols needed one rule instead.
 
