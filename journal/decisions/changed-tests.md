@@ -411,3 +411,6 @@ A model that wrote none of these changes read them, and the last commits before 
 
 `test_foreign_state_is_refused_and_still_serves_its_own_cluster` then failed once in its setup: only one of its two hosts had a usage journal, and `exchange_files` required equal names.
 It now exchanges all files that match. Its assertions, timing and workload are unchanged.
+
+`LogLivenessTest.SealDoesNotWaitForIndex` depended on the random choice of its last mirror. With the other choice the fragment has no witness, the added host causes a new fragment, and the seal rightly
+removes that empty one. The test now writes a block into whichever fragment is open. Its assertions and limits are unchanged.

@@ -271,6 +271,8 @@ TEST_F(LogLivenessTest, SealDoesNotWaitForIndex) {
   // The index needs a round trip for each fragment that the new holder has no copy of.
   const SimulatedNode& new_owner = cluster->add_node(NodeType::kHost, "rack9");
   simulator->run_for(3s);
+  // The new host may have caused a new fragment, which its seal would remove if it were empty.
+  ASSERT_OK(write_block(*owner, 0, 1));
   const std::uint64_t epoch = read_record().last_fragment_epoch();
   cluster->get_fabric().set_extra_latency(new_owner.name, 50ms);
   const Future<Status> attach = attach_volume(new_owner);
