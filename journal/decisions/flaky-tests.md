@@ -50,3 +50,9 @@ and the oldest was a writeback of 32 KiB at offset 0. BusyBox's `dd` drops `O_DI
 made 9 requests. So that writer blocked only if it was the one that closed the device last, and otherwise ran on in the page cache.
 
 It now uses 4,608 bytes, for which the same `dd` makes 128 requests. These guests thereby also write partial blocks for the first time.
+
+## A stopped etcd wrapper that ended by SIGHUP (not explained)
+
+`QuorumReturnsIfTheOthersRestartBeforeAPromotedMemberAnswers` failed once, at a load of 110. The wrapper that the test had stopped ended with signal 1, so the learner never caught up. Neither the
+product nor the test sends that signal, and a stopped process dies of it only when it is continued. The kernel sends both signals to a process group that becomes orphaned while it has a stopped
+member, but the supervisor and the test are in that group and survived. Twelve runs on a busy machine did not reproduce it. The test is unchanged.

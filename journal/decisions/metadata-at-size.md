@@ -61,6 +61,7 @@ A set for each loop, with hooks in `apply_volume()`, was the first idea. The pre
 1. **A replica node fetches its whole replica at each start,** after it has read its file on the shard's thread. With etcd's own start, that makes the 145 s above, against a target of 60 s for a
    power loss. Fragments wait for a quorum of the replicas, so the same transfer causes the 46 s after a restore. A digest of the keys and revisions would let a node keep its file.
 2. A journal's frame must stay below Protobuf's 2 GiB. After a refusal it holds two replicas, which at this size is close to that. A replica does not confirm commands while it rewrites its file.
-3. A restore plans on the manager's thread, and holds about four copies of the metadata. It was run with one manager only. With several, a client leaves a manager whose thread is blocked, and uploads again.
+3. A restore plans on the manager's thread, and holds about four copies of the metadata. The full size was run with one manager only; a quarter of it took 100 s with three. With several, a client
+   leaves a manager whose thread is blocked, and uploads again.
 4. A gap in the watch still reloads all keys, and stops that manager for as long as a start.
 5. These still scan all volumes: `status`, recoding while a group is closed, and the survey of waiting data. The scheduler reads all schedules in slices.
