@@ -96,7 +96,8 @@ Result<std::unique_ptr<JournalFile>> open_journal_file(UringEventLoop& loop,
   }
   RETURN_IF_ERROR(contents);
   // A damaged tail is dropped and overwritten later, which must not happen to another version.
-  std::string_view remainder = *contents;
+  // The header shows the version, so a large frame need not be parsed.
+  std::string_view remainder = std::string_view(*contents).substr(0, kKiB);
   proto::JournalUpdate update;
   if (const Status status = take_file_frame(remainder, update);
       status.get_code() == ErrorCode::kUnsupported) {

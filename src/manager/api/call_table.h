@@ -56,11 +56,11 @@ class CallReactor : public Reactor {
   explicit CallReactor(CallTable& table) : table_(table), id_(table.allocate_id()) {}
 
   // The client may already repeat the call on another manager, so this one must not continue.
-  void OnCancel() final {
+  void OnCancel() final {  // NOLINT(readability-identifier-naming)
     is_cancelled_ = true;
     table_.cancel_call(id_);
   }
-  void OnDone() final { delete this; }
+  void OnDone() final { delete this; }  // NOLINT(readability-identifier-naming)
 
   // Call it from a reaction or from the method's handler, which delay OnDone().
   void start_operation(CallTable::Operation operation, CallTable::Completion complete) {

@@ -145,8 +145,8 @@ void MetadataCache::apply_early(const KeyValue& entry) {
 
 void MetadataCache::apply_entry(const KeyValue& entry) {
   Status status;
-  // Most keys are those of snapshots.
-  if (entry.key.starts_with(kSnapshotKeyPrefix)) {
+  // Most keys are those of snapshots, which thus skip the other comparisons.
+  if (entry.key.starts_with(kSnapshotKeyPrefix)) {  // NOLINT(bugprone-branch-clone)
     status = validate_uncached_record(entry);
   } else if (entry.key.starts_with(kVolumeKeyPrefix)) {
     status = apply_volume(entry);
