@@ -51,6 +51,11 @@ an idle machine should need about 20 s (estimated). Applying each page as it arr
 
 A set for each loop, with hooks in `apply_volume()`, was the first idea. The predicate needs no registration, and a test can count its evaluations.
 
+## Compatibility
+
+With 34,028 keys, which fill five pages, real processes of 38b6b234 restored an empty etcd from the journals that this version had written in slices, and accepted its backup. This version
+restored a backup that its command line had fetched from a manager of 38b6b234. That was one run by a script, and is no test.
+
 ## Wrong guesses
 
 - The benchmark first copied a volume that still needed a root lease. The managers then granted 35,000 leases for roots that did not exist, and one detach of the real volume timed out on 38b6b234.
