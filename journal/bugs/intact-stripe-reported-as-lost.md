@@ -16,11 +16,11 @@ No message changed, so an earlier storage node's report still counts, but causes
 | Considered | Result |
 |---|---|
 | A root that no group lists gives no answer | `SurvivingUnitsOfLostStripesMove*` then reported no loss at all. It counts as lost once a later listing of all root groups has succeeded |
-| One listing after the check | It sees a stripe that was collected in between (`StripeThatIsDeletedAfterTheCheckOfItsRootIsNotLost`) |
+| One listing after the check | It sees a stripe that was collected in between (`OneCheckOfItsRootProvesNoLoss`) |
 | No report at all without an answer of the root | `node abandon` and a drain use the count to find the silent drives that a stripe needs, and the unreadable stripe may be the map itself. Such a stripe counts after a second listing, with the advice to return the drives |
 | The proof also for `lacks_only_lost_units` | A drain would wait for an unreachable root. That flag promotes a member and destroys nothing, so it is unchanged |
 
-**Tests.** Three cases of `IncompleteListingTest` fail if every stripe with too few units counts, as before. `TimeoutIsNoEvidenceOfAReference` and `OverwriteIsAdvisedOnlyIf*` cover the other causes.
+**Tests.** Three cases of `IncompleteListingTest` fail without the second listing and the proof. `TimeoutIsNoEvidenceOfAReference` and `OverwriteIsAdvisedOnlyIf*` cover the other causes.
 
 **Cost.** A real loss is reported one listing later: 0.5 s in a small group, and up to 40 s in one with 2 million units. The health is `degraded` meanwhile.
 

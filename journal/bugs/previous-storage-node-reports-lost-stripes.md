@@ -15,4 +15,3 @@ one. Answering without the keys instead of refusing is unsafe: a member that is 
 **Test.** `PreviousReleaseTest.MissedDeletionsAreNotReportedAsLostStripes` is an expected failure. The tests lack the released binary, so current servers send that release's root requests, without
 `omits_keys`. That alone gives 4 lost groups, and none with the field, which confirms the third cause. It takes one such server that missed deletions, and another that has restarted since it made them.
 The test also checks that the data is intact and that the upgrade ends the report. It does not cover the tombstones.
-Since [a failed check proves no loss](intact-stripe-reported-as-lost.md), the current servers of that test report none, so it passes and no longer shows that release's behaviour.

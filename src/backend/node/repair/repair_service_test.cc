@@ -425,8 +425,9 @@ TEST_F(IncompleteListingTest, StripeThatIsCommittedAfterTheListingIsNotLost) {
   EXPECT_EQ(count_units(id_), 11U);
 }
 
-TEST_F(IncompleteListingTest, StripeThatIsDeletedAfterTheCheckOfItsRootIsNotLost) {
-  after_reference_check_ = [this] { unreferenced_ids_.insert(id_); };
+// The stripe may have been deleted between that check and the next listing.
+TEST_F(IncompleteListingTest, OneCheckOfItsRootProvesNoLoss) {
+  after_reference_check_ = [this] { are_roots_unreachable_ = true; };
   start_node(0);
   EXPECT_FALSE(wait_until_loss_is_reported(0, 20s));
 }
