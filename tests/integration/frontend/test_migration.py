@@ -67,6 +67,30 @@ def test_only_a_write_moves_the_volume_and_the_source_is_then_refused(volume: Vo
     wait_until(lambda: not Path(get_socket_path(volume.nbd_uri)).exists(), "the old export ends")
 
 
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_reader_is_served_while_the_other_host_is_dead(
+    cluster: LocalCluster, is_moved: bool
+) -> None:
+    volume = cluster.create_volume(MIB).attach()
+    first, second = os.urandom(4096), os.urandom(4096)
+    with connect_nbd(volume.nbd_uri) as source:
+        source.pwrite(first, 0)
+    uris = {"host0": volume.nbd_uri, "host1": prepare_migration(volume, "host1")}
+    dead_host, reading_host = reversed(uris) if is_moved else uris
+    if is_moved:
+        cluster.run("volume", "migrate", volume.name, "--commit")
+    with connect_nbd(uris[reading_host]) as reader:
+        cluster.kill_nodes([dead_host])
+        try:
+            assert reader.pread(4096, 0) == first
+            assert find_data_extents(reader, 0, MIB)[0][0] == 0
+            assert volume.get_report()["migration_phase"] == ("moved" if is_moved else "prepared")
+        finally:
+            cluster.start_node(dead_host)
+        reader.pwrite(second, 0)
+        assert reader.pread(4096, 0) == second
+
+
 def receive_until_closed(connection: socket.socket) -> bytes:
     connection.settimeout(120)
     return b"".join(iter(lambda: connection.recv(4096), b""))
