@@ -32,8 +32,8 @@ first row already has one step for each line.
 The appended rows keep the policy, and clean the segment with the fewest live blocks, with one read
 and one write. The model has one open segment; separating hot and cold blocks would lower the copies,
 and was not tried. An update leaves a dead block behind, and with Zipf traffic blocks die at all ages,
-so segments stay mostly live. With 25% spare space the cache would save 2.3 µs of a request's 50 against
-the chosen layout, before the cost of cleaning. But it would miss 18% more, write 3.8 bytes to the device for a
+so segments stay mostly live. With 25% spare space the cache would save 1.5 µs of a request's 50 against
+the chosen layout, before the cost of cleaning. But it would miss 18% more, write 3.9 bytes to the device for a
 guest byte instead of 3.3, and take 0.27% of the device for its index instead of 0.2%.
 
 ## Gathering
@@ -68,6 +68,11 @@ On the traces of `bench/cache_traces.py` the final miss ratios are within 0.15 p
 wait. It now queues runs that share their source, and counts the memory that they retain. Its writers
 submit in background slices until 8 MiB wait.
 
+A step of a fill or an update grew from 4 blocks to 16, because it no longer copies or submits anything. So
+`DestageRoundAndLongFillAreDividedIntoShortSteps` requires 64 steps for 1,024 blocks instead of 128, which now
+fails. In two alternating runs of `cache_cpu_benchmark` on a busy machine, the median slice of a round of
+resident blocks took 9.7 and 6.7 µs, against 5.9 and 5.3 before, and that of other blocks 8.5 and 6.2 against 8.7 and 9.8.
+
 The first version merged only runs that were consecutive in the queue. Two read-ahead windows that
 complete out of order then took twice the operations, the queue reached its limit, and read-ahead stopped:
 `SequentialStreamIsReadAhead` had 430 backend reads instead of 248, on 14 of 24 seeds. The first guess, that
@@ -76,8 +81,8 @@ passes no overlapping one.
 
 ## What remains
 
-The cache still writes 0.6 bytes for a guest byte, and the log's header pages 0.7, so **the target of 2.6
-bytes is missed**: 3.3 has not changed. Of the remaining operations, 0.59 of 0.64 are one for each written
+[shard-cpu-time.md](shard-cpu-time.md) has the figures of real processes. The cache still writes about 0.6 bytes for a
+guest byte, and the log's header pages 0.7, so **the target of 2.6 bytes is missed**. Of the remaining operations, 0.59 of 0.64 are one for each written
 extent, and most extents are one block. Each way to write fewer that was measured loses hits
 ([read-cache-writes.md](read-cache-writes.md)). Headers of 512 bytes would reach about 2.7, and need a new log format and
 device writes below 4 KiB.

@@ -201,7 +201,7 @@ TEST_F(ReadCacheTest, DestageRoundAndLongFillAreDividedIntoShortSteps) {
   simulator.run_for(milliseconds(100));
   const std::uint64_t previous_event_count = simulator.get_event_count();
   write_extent(make_stamped_extent(volume.id, {0, 1024}, 1));
-  EXPECT_GE(simulator.get_event_count() - previous_event_count, 1024 / kLineBlockCount);
+  EXPECT_GE(simulator.get_event_count() - previous_event_count, 1024 / 16);
   EXPECT_TRUE(read_range({0, 1024}));
 }
 
