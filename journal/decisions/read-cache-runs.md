@@ -73,6 +73,12 @@ A step of a fill or an update grew from 4 blocks to 16, because it no longer cop
 fails. In two alternating runs of `cache_cpu_benchmark` on a busy machine, the median slice of a round of
 resident blocks took 9.7 and 6.7 µs, against 5.9 and 5.3 before, and that of other blocks 8.5 and 6.2 against 8.7 and 9.8.
 
+The simulated host that is saturated by reads (`HostCpuWithReads`) lost goodput: 0.906 of its peak against 0.916, and
+0.901 together with the back thread's changes, where the target is 0.9. The simulator charges for every event. The first
+guess was the writers' yields, but without any it was 0.903. Steps had also become cheaper in the limiter's estimate, which omitted
+the queueing of a run. With that charged, and an idle writer's first submission in the caller's slice, it is 0.906 together.
+**So up to one point remains lost there.** The measurements of real processes and of slices precede this change.
+
 The first version merged only runs that were consecutive in the queue. Two read-ahead windows that
 complete out of order then took twice the operations, the queue reached its limit, and read-ahead stopped:
 `SequentialStreamIsReadAhead` had 430 backend reads instead of 248, on 14 of 24 seeds. The first guess, that

@@ -369,7 +369,7 @@ void CachedVolume::insert_blocks(const Fetch& fetch, const Extent& extent, Block
   }
   cache_.store.write_slots(std::span(slots).first(range.count), extent.data.bytes,
                            range.first - extent.range.first);
-  cache_.limiter.charge_cost(2 * kLineLookupCost + range.count * kBlockStoreCost);
+  cache_.limiter.charge_cost(2 * kLineLookupCost + kRunQueueCost + range.count * kBlockStoreCost);
 }
 
 bool CachedVolume::can_fill() const {

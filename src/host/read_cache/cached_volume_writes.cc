@@ -148,7 +148,7 @@ Future<> CachedVolume::apply_data_extents(std::vector<Extent> extents) {
         co_await cache_.limiter.refill_budget();
       }
       update_blocks(extent, step);
-      cache_.limiter.charge_cost(kLineLookupCost + step.count * kBlockStoreCost);
+      cache_.limiter.charge_cost(kLineLookupCost + kRunQueueCost + step.count * kBlockStoreCost);
       first = step.get_end();
     }
     // Freeing the buffers of a whole round at once would be one long step.

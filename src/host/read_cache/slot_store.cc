@@ -62,10 +62,11 @@ void SlotStore::queue_run(BlockRange slots, const Buffer& source, std::uint64_t 
     if (const auto [entry, is_new] = latest_runs_.try_emplace(slot, run); !is_new) {
       // A scan that is faster than the device keeps replacing its own blocks.
       const auto earlier_run = std::exchange(entry->second, run);
-      if (--earlier_run->current_count == 0 && !earlier_run->is_submitted) {
+      const bool is_dropped = --earlier_run->current_count == 0 && !earlier_run->is_submitted;
+      run->has_predecessor |= !is_dropped || earlier_run->has_predecessor;
+      if (is_dropped) {
         remove_run(queue_, earlier_run);
       }
-      run->has_predecessor = true;
     }
   }
 }
@@ -221,17 +222,16 @@ void SlotStore::complete_runs(RunList::iterator run, std::size_t run_count, cons
 }
 
 void SlotStore::start_writers() {
-  while (writer_count_ <
-             std::min<std::size_t>(kMaxWriterCount, submitted_runs_.size() + queue_.size()) &&
-         can_submit()) {
+  while (writer_count_ < kMaxWriterCount && can_submit()) {
     writers_.add_task(run_writer());
   }
 }
 
+// Its first write is part of the caller's slice.
 // A writer ends if the first queued run overlaps the write of the other, which then continues.
 Future<> SlotStore::run_writer() {
   ++writer_count_;
-  for (bool should_yield = true; can_submit();) {
+  for (bool should_yield = false; can_submit();) {
     if (should_yield) {
       co_await loop_.yield_to_requests();
     }
@@ -243,11 +243,12 @@ Future<> SlotStore::run_writer() {
     const std::size_t run_count = data.size();
     Future<Status> write =
         device_.write(first_run->slots.first * kBlockSize, std::move(data), Durability::kVolatile);
+    // The other writer may have ended at an overlap.
+    start_writers();
     // A device in memory completes a small write at once.
     const bool is_inline = write.is_ready();
     const Status status = co_await write;
     complete_runs(first_run, run_count, status);
-    start_writers();
     should_yield = is_inline || pending_count_ < kUrgentPendingCount;
   }
   --writer_count_;

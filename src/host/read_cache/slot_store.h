@@ -28,7 +28,8 @@ class SlotStore {
   std::uint64_t get_pending_count() const { return pending_count_; }
 
   // Writes block `first_block + i` of `source` to `slots[i]`, in order, except where that is
-  // kNoSlot. Adjacent slots are merged, also with those of other calls.
+  // kNoSlot. Adjacent slots are merged, also with those of other calls. Call it in a background
+  // slice.
   void write_slots(std::span<const std::uint64_t> slots, const Buffer& source,
                    std::uint64_t first_block);
 

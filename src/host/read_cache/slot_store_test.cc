@@ -12,6 +12,7 @@ namespace twinblk {
 namespace {
 
 constexpr std::uint64_t kSlotCount = 64;
+constexpr std::uint64_t kWriterCount = 2;
 
 class SlotStoreTest : public testing::Test {
  protected:
@@ -32,6 +33,14 @@ class SlotStoreTest : public testing::Test {
     for (std::uint64_t index = 0; index < range.count; ++index) {
       expected_values[range.first + index] = source.get_bytes()[(first_block + index) * kBlockSize];
     }
+  }
+
+  // Later writes wait in the queue.
+  void occupy_writers() {
+    for (std::uint64_t index = 1; index <= kWriterCount; ++index) {
+      write_range({kSlotCount - 2 * index, 1}, make_blocks(1));
+    }
+    ASSERT_EQ(device.get_counters().write_count, kWriterCount);
   }
 
   void verify_read(Future<Result<Buffer>> read, BlockRange range) {
@@ -78,24 +87,27 @@ TEST_F(SlotStoreTest, OverlappingWritesReachReadsAndDeviceInOrder) {
 }
 
 TEST_F(SlotStoreTest, AdjacentWritesAreOneOperationAndReplacedOnesAreNone) {
+  occupy_writers();
   write_range({40, 2}, make_blocks(2));
   write_range({39, 4}, make_blocks(4));
   write_range({43, 4}, make_blocks(4));
-  EXPECT_EQ(device.get_counters().write_count, 0);
-  EXPECT_EQ(store.get_pending_count(), 8);
+  EXPECT_EQ(device.get_counters().write_count, kWriterCount);
+  EXPECT_EQ(store.get_pending_count(), kWriterCount + 8);
   verify_device();
-  EXPECT_EQ(device.get_counters().write_count, 1);
+  EXPECT_EQ(device.get_counters().write_count, kWriterCount + 1);
 }
 
 TEST_F(SlotStoreTest, InterleavedStreamsAreOneOperationEach) {
+  occupy_writers();
   for (const std::uint64_t first : {0U, 32U, 4U, 36U, 8U, 40U}) {
     write_range({first, 4}, make_blocks(4));
   }
   verify_device();
-  EXPECT_EQ(device.get_counters().write_count, 2);
+  EXPECT_EQ(device.get_counters().write_count, kWriterCount + 2);
 }
 
 TEST_F(SlotStoreTest, MergedWriteDoesNotPassAnOverlappingOne) {
+  occupy_writers();
   write_range({0, 2}, make_blocks(2));
   write_range({3, 2}, make_blocks(2));
   write_range({2, 2}, make_blocks(2));
@@ -103,6 +115,7 @@ TEST_F(SlotStoreTest, MergedWriteDoesNotPassAnOverlappingOne) {
 }
 
 TEST_F(SlotStoreTest, ReleaseDropsOnlyTheQueuedSlotsBelowItsEnd) {
+  occupy_writers();
   write_range({0, 2}, make_blocks(2));
   write_range({6, 4}, make_blocks(4));
   simulator.run_until_ready(store.release_slots(8));
@@ -112,14 +125,15 @@ TEST_F(SlotStoreTest, ReleaseDropsOnlyTheQueuedSlotsBelowItsEnd) {
 }
 
 TEST_F(SlotStoreTest, PendingCountIsTheRetainedMemory) {
+  occupy_writers();
   const Buffer source = make_blocks(32);
   write_range({0, 1}, source);
   write_range({8, 1}, source, 1);
-  EXPECT_EQ(store.get_pending_count(), 32);
+  EXPECT_EQ(store.get_pending_count(), kWriterCount + 32);
   write_range({16, 2}, make_blocks(32).get_slice(kBlockSize, 3 * kBlockSize), 1);
-  EXPECT_EQ(store.get_pending_count(), 34);
+  EXPECT_EQ(store.get_pending_count(), kWriterCount + 34);
   write_range({8, 1}, make_blocks(1));
-  EXPECT_EQ(store.get_pending_count(), 35);
+  EXPECT_EQ(store.get_pending_count(), kWriterCount + 35);
   verify_device();
 }
 

@@ -8,6 +8,7 @@ namespace twinblk {
 // As cache_cpu_benchmark measures them. The first search of a set waits for main memory.
 inline constexpr Duration kLineLookupCost = std::chrono::nanoseconds(250);
 inline constexpr Duration kBlockStoreCost = std::chrono::nanoseconds(300);
+inline constexpr Duration kRunQueueCost = std::chrono::nanoseconds(500);
 inline constexpr Duration kBlockCopyCost = std::chrono::nanoseconds(750);
 inline constexpr Duration kSetSweepCost = std::chrono::nanoseconds(2000);
 
