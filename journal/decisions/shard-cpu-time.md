@@ -17,7 +17,7 @@ drive. They are single profiles, and only leads. Latency was not measured for an
 | The same: the cache's updates, fills and queue | 2.3 | 1.5 | Yes |
 | `epoll_wait` for a poll that does not sleep, in a microbenchmark | 295 ns a poll | 222 ns | Yes |
 | Pools for buffers of 20 to 256 KiB; all of jemalloc | 1.0 | Not isolated; see `allocation` below | Yes |
-| A guest's read from the local log without a request message | About 2 in `full-host-large` | Not isolated | Yes |
+| A guest's read from the local log without a request message, in `full-host-large`, with the two paths alternating in one run | 1.0 | At most 0.35 | Yes |
 | XXH3 of a sector, inlined for AVX2, in a microbenchmark | 149 ns a block | 117 to 127 | No: about 0.1 |
 | Encrypt from guest memory | The copies take 0.3 for small requests and under 0.5 for large ones | | Not built |
 | Decrypt mirrored records into log buffers | The copy takes 0.16 to 0.19. Large records already have none | | Not built |
@@ -31,11 +31,13 @@ all pairs of five and 65 sizes. So torn and stale pages are judged as before. On
 log of two killed hosts of this version, and each version loaded the cache that the other had saved, with every block verified.
 
 A read from the local log that fails or takes 200 ms continues on the general path, which asks the mirror first. If
-the mirror fails too, the local copy is read a second time.
+the mirror fails too, the local copy is read a second time. Two existing tests fail if it returns the local error, and
+two others without the 200 ms.
 
 ## Together
 
 Commit 20234a54 against 1ff23a8d, which has the product code of 38b6b234, alternating on a dedicated 32-core machine.
+It precedes the [last change of the cache's steps](read-cache-runs.md#the-queue).
 Latencies are p50 / p99 / p99.9 in µs. Work is the shards' time without polling.
 
 ```sh
