@@ -152,7 +152,10 @@ TEST_P(CodeTest, ConfirmationFailsExactlyIfStripeCannotBeDecoded) {
 
 TEST_P(CodeTest, ReadFromSilentServersClosesTheirConnectionsAndCompletesLater) {
   const WrittenStripe stripe = write_stripe(64);
-  ASSERT_EQ(read_stripe(stripe), ErrorCode::kOk);
+  // Opens the connections of small reads.
+  for (std::uint32_t page = 0; page < 64; ++page) {
+    ASSERT_TRUE(simulator_.run_until_ready(start_read(stripe, page, 1)).is_ok());
+  }
   const std::uint64_t closed_count = get_probe_counts()["rpc.silent_connection_closed"];
   for (std::size_t index = 0; index < nodes_.size(); ++index) {
     isolate_node(index);
