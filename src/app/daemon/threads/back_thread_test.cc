@@ -189,6 +189,7 @@ TEST_F(BackThreadsTest, ConcurrentShardsLeaveNoLoadBehind) {
   constexpr std::uint64_t kShardCount = 4;
   std::latch start(kShardCount);
   std::vector<std::jthread> shard_threads;
+  shard_threads.reserve(kShardCount);
   for (std::uint64_t index = 0; index < kShardCount; ++index) {
     shard_threads.emplace_back([&, index] {
       const Shard shard(threads_);
