@@ -13,6 +13,9 @@ constexpr double kMinWriteFraction = 0.5;
 constexpr double kMaxUnusedCost = 8192;
 // On a queued path, maintenance keeps this part of what remains without its factor.
 constexpr double kQueuedPathFraction = 0.5;
+// Urgent destage that writes nothing for so long waits for maintenance in some other way, such as
+// for the commit of a round. On a queued path, an update of the root can take nearly as long.
+constexpr Duration kMaxDestageGap = std::chrono::milliseconds(400);
 
 qos::RequestTag mark_as_maintenance(qos::RequestTag tag) {
   tag.slack = tag.latency_budget = qos::kMaxSlack;
@@ -48,9 +51,11 @@ void StorePacer::update_maintenance_rate() {
 
 // Maintenance gives up its factor before the divisor reaches one that costs any guest its rate. A
 // link or a CPU has no divisor, so there a queue is the signal.
-qos::Congestion StorePacer::adjust_for_maintenance(qos::Congestion congestion) const {
-  const bool should_yield =
-      congestion.is_path_queued && rate_.is_destage_urgent && !is_destage_waiting_;
+qos::Congestion StorePacer::adjust_for_maintenance(qos::Congestion congestion) {
+  const TimePoint now = loop_.get_time();
+  destage_time_ = guest_.write_page_count > 0 ? now : destage_time_;
+  const bool should_yield = congestion.is_path_queued && rate_.is_destage_urgent &&
+                            !is_destage_waiting_ && now - destage_time_ <= kMaxDestageGap;
   const double factor = qos::get_tuning().pacing.maintenance_factor;
   congestion.reservation_divisor *=
       should_yield
@@ -149,6 +154,7 @@ Future<qos::RequestTag> StorePacer::pay_for_write(Traffic traffic, std::uint64_t
   congestion.price *= device_cost / cost;
   const qos::RequestTag tag = co_await charge_in_steps(guest_.pacer, cost, congestion);
   sent_page_count_ += page_count;
+  destage_time_ = loop_.get_time();
   co_return tag;
 }
 

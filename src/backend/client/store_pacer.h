@@ -80,7 +80,7 @@ class StorePacer {
 
  private:
   void update_maintenance_rate();
-  qos::Congestion adjust_for_maintenance(qos::Congestion congestion) const;
+  qos::Congestion adjust_for_maintenance(qos::Congestion congestion);
   Future<qos::RequestTag> charge_in_steps(qos::VolumePacer& pacer, double cost,
                                           qos::Congestion congestion);
   Future<> pay_for_overhead(double cost, qos::Congestion congestion);
@@ -99,6 +99,7 @@ class StorePacer {
   std::uint64_t guest_read_cost_ = 0;
   std::uint64_t unused_read_cost_ = 0;
   Sequence commit_sequence_{};
+  TimePoint destage_time_;  // When destage last had a write in progress.
   bool is_destage_waiting_ = false;
   std::uint64_t sent_page_count_ = 0;
   Semaphore overhead_order_{1};

@@ -17,6 +17,8 @@ constexpr double kMinGainFraction = 1.0 / 32;
 constexpr double kHysteresisFraction = 1.0 / 128;
 // To fill its last stripe, it frees up to this part of the allowance too.
 constexpr double kMaxFillingFraction = 1.0 / 16;
+// A round that is limited to fewer stripes is short of time or space, so it fills none.
+constexpr std::uint64_t kMinFilledRoundStripeCount = 4;
 // Discards that exhaust the cluster have overwritten at least twice this part of its pages.
 constexpr std::uint32_t kExhaustedDeadPageDivisor = 256;
 // These bound a round that uses reserves, and the search for it.
@@ -235,7 +237,8 @@ class VictimSelector {
     const std::uint64_t full_count =
         divide_rounding_up(victims.get_block_count(), stripe_size) * stripe_size;
     remaining_bytes += kMaxFillingFraction * allowance_ * get_live_raw_bytes(context_, policy_);
-    while (!ranking.empty() && remaining_bytes > 0) {
+    while (max_block_count_ >= kMinFilledRoundStripeCount * stripe_size && !ranking.empty() &&
+           remaining_bytes > 0) {
       const LiveStripe& stripe = take_best_stripe(ranking);
       if (victims.get_block_count() + stripe.live_page_count > full_count) {
         break;
