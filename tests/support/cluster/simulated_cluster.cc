@@ -482,7 +482,8 @@ std::uint32_t SimulatedCluster::count_devices_per_shard(NodeType type) const {
 
 Future<Status> SimulatedCluster::start_host_shard(SimulatedNode& node, ShardOptions shard) {
   NodeProcess& process = *node.process;
-  const std::uint32_t thread_count = count_back_threads(shard.shard_count, 2 * shard.shard_count);
+  const std::uint32_t thread_count =
+      count_back_threads(shard.shard_count, 2 * std::uint64_t{shard.shard_count});
   if (!process.thread_assignment) {
     process.thread_assignment.emplace(thread_count);
   }
