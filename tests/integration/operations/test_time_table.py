@@ -35,8 +35,9 @@ def test_samples_belong_to_their_system_call_or_innermost_known_function() -> No
 
 def test_write_is_explained_only_by_its_own_shards_while_it_is_in_flight() -> None:
     owner, mirror = ("host0", "shard1"), ("host1", "shard1")
-    samples = {owner: [(0.9, "xts"), (1.001, "sockets"), (1.1, "xts")], mirror: [],
-               ("host0", "shard0"): [(1.002, "xts")]}
+    samples: dict[tuple[str, str], list[tuple[float, str]]] = {
+        owner: [(0.9, "xts"), (1.001, "sockets"), (1.1, "xts")], mirror: [],
+        ("host0", "shard0"): [(1.002, "xts")]}
     sample_us = round(1e6 / SAMPLES_PER_SECOND)
     assert explain_writes([SampledWrite(0.009, 1, 1.008, owner, mirror)], samples) == {
         "mean": 9000, "unsent": 1000, "owner": f"0/{sample_us}/0/0/{8000 - sample_us}",
