@@ -58,6 +58,7 @@ import the libraries of the earlier reproducers, which are not in this repositor
 | [read-cache](decisions/read-cache.md) | The index layout, S3-FIFO against ARC, read-ahead and admission |
 | [read-cache-writes](decisions/read-cache-writes.md) | Fewer device writes: admission at the second miss, adjacent slots, and updates against hit rates |
 | [read-cache-runs](decisions/read-cache-runs.md) | Gathering an extent's blocks within their set, against a cache that appends |
+| [shard-cpu-time](decisions/shard-cpu-time.md) | What header stamps, buffer pools and direct log reads each gain |
 | [shard-choice](decisions/shard-choice.md) | Spreading volumes over shards, and why the key stays permanent |
 | [images](decisions/images.md) | Copies against layers, the cut, sharing between shards and striping |
 | [warm-restart](decisions/warm-restart.md) | Keeping the read cache across a planned stop |
@@ -106,6 +107,7 @@ import the libraries of the earlier reproducers, which are not in this repositor
 | [snapshot-cut](decisions/snapshot-cut.md) | Why a snapshot is an entry of the volume's record and not of its log, and the pause of a group |
 | [snapshot-map](decisions/snapshot-map.md) | Generations, reverts, diffs and flattening in the map, their costs, and mutations of their rules |
 | [stripe-collection](decisions/stripe-collection.md) | Which stripes to collect, how to read them, and garbage under a fast writer |
+| [garbage-allowance](decisions/garbage-allowance.md) | How much garbage each volume keeps, in an empty and a nearly full cluster |
 | [group-retirement](decisions/group-retirement.md) | Recoding stripes when a drain leaves too few servers |
 | [emulated-drive](decisions/emulated-drive.md) | A modelled NVMe drive for benchmarks |
 | [commit-coalescing](decisions/commit-coalescing.md) | The shard's roofline, and why fewer commits and sends gained nothing |

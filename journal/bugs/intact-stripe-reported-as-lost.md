@@ -36,3 +36,12 @@ All messages, alerts and guides were searched for advice to delete, overwrite, e
 | `volume salvage` | It changes no source |
 | `drive remove` for a replaced drive that is down, or an unmounted one | Silence or a missing mount, **without a condition**. Both now say "if it is lost" |
 | `volume attach --force` after a refused `--abort` | A stopped host, **without a condition**. It now says "if no VM uses the volume there" |
+
+## A side effect on the rebuild's share
+
+The first version also skipped the wait for a listing of the roots once a volume was known to have none. That changes no verdict, but two rate scenarios failed:
+`CatchUpTakesOnlyItsShare` rose from a median of 0.053 to 0.105 (worst 0.13, limit 0.105), and `RebuildProgressesAndReservationsHold/Mixed` got a window of 0.87 on 4 of 24 seeds.
+The first guesses, digest sampling and the garbage allowances, were wrong. The volumes of those scenarios have no root, so that wait halves their repair.
+
+The shortcut is removed, so the wait is as before. **Those two scenarios therefore understate what repair takes beside real volumes**, which have roots and never waited;
+the figures above are the best estimate. They should get roots when repair gets its fixed share of a link.
