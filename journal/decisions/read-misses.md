@@ -56,6 +56,14 @@ The times of reads are medians of three alternating runs on four CPUs of a busy 
 | Varints without a branch on their length | Decoding and encoding a fragmented leaf: 12.2 to 6.9 µs, 11.9 to 8.5 and 12.5 to 9.5 for three kinds of leaf, on a busy machine. One run of the old code took 8.5 for the first |
 | A confirmation asks `k` drives, and the others after a denial or 5 ms | 8 calls instead of 11 for a stripe, and 1 instead of 3 for a replicated one. A silent drive delays a commit by 5 ms until it is suspected |
 
+## What remains
+
+A full host is still limited by this thread. One profile of `full-host-large --scale 0.25` with all of the above and the garbage allowances, on a busy machine, is as flat as
+the first: sends 28%, reads 19% although most now need a leaf too, TLS 12%, commits 7%, encoding 6% and checkpoints 5%. The two profiles are of different scenarios, so
+they do not show the gain. The changes of this entry were not timed by themselves on a full host. From their shares, they save about a tenth of the thread, where
+0.7 cores at 60,000 needs half. Sends, ciphers, encoding and receives alone are half of the profile, so the rest must come from fewer bytes and calls, which means longer
+spans, or from other cores ([back-threads](back-threads.md)).
+
 ## Not built
 
 | Idea | Why |
