@@ -113,13 +113,6 @@ void VolumePacer::update_lookup_ratio(TimePoint now) {
                                                                        split_iops / kMaxSplitRatio);
 }
 
-void VolumePacer::charge_image_reads(double cost, TimePoint now) {
-  // These reads do not wait for the debt, so it needs a bound.
-  if (std::min(reserved_clock_, spare_clock_) < now + kCredit) {
-    charge_request(Traffic::kRead, cost, {mean_price_, reservation_divisor_}, now);
-  }
-}
-
 double VolumePacer::get_target_iops(TimePoint now) const {
   const double allowed_iops = get_reserved_iops() / reservation_divisor_ +
                               options_.weight / std::max(write_price_, 1 / kMaxPrice);

@@ -66,8 +66,6 @@ class VolumePacer {
   void record_overhead_reads(double cost, TimePoint now);
   // The reservation also grows by the cost of dividing reads between a clone and its image.
   void record_split_reads(double cost, TimePoint now);
-  // Accounts for completed reads of the volume's image that another pacer has admitted.
-  void charge_image_reads(double cost, TimePoint now);
   // The holder of a turn adds its read to the window, and removes it when it no longer queues.
   void occupy_read_window(std::uint64_t cost) { read_window_cost_ += cost; }
   void release_read_window(std::uint64_t cost);
