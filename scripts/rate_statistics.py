@@ -5,6 +5,7 @@ although the baseline has none. A figure has regressed only if it misses its tar
 its seeds are beyond one of three limits that chance cannot explain it (Fisher's exact test):
   - the target, which detects more misses;
   - the baseline's median and its worst value, which detect deeper misses and a lost margin.
+It has also regressed if two seeds collapse: they miss by a factor of 2 beside a stable baseline.
 See journal/decisions/rate-tests.md.
 """
 
@@ -18,6 +19,9 @@ SIGNIFICANCE_LEVEL = 0.0002
 SUSPICION_LEVEL = 0.25
 # A value counts as beyond one of the baseline's if it is worse by over this fraction of that value.
 TOLERANCE = 0.03
+COLLAPSE_FACTOR = 2
+# One collapse may be an old defect that is too rare for the baseline's seeds.
+MIN_COLLAPSE_COUNT = 2
 
 
 @dataclass
@@ -66,3 +70,29 @@ def compute_regression_p_value(figure: Figure, baseline: Figure) -> float:
     return min(compute_fisher_p_value(figure.count_worse(limit), len(figure.values),
                                       baseline.count_worse(limit), len(baseline.values))
                for limit in limits)
+
+
+def count_collapses(figure: Figure, baseline: Figure) -> int:
+    """Counts the values that miss by COLLAPSE_FACTOR, and by more than the baseline's range.
+
+    Conditions and counts have none, because each of their rare misses would be a collapse.
+    """
+    if baseline.count_misses() > 0 or all(value % 1 == 0 for value in baseline.values):
+        return 0
+    distance = max(abs(figure.target * (1 - COLLAPSE_FACTOR ** -figure.get_sign())),
+                   max(baseline.values) - min(baseline.values))
+    return figure.count_worse(figure.target - figure.get_sign() * distance)
+
+
+def has_regressed(figure: Figure, baseline: Figure) -> bool:
+    return (compute_regression_p_value(figure, baseline) <= SIGNIFICANCE_LEVEL
+            or count_collapses(figure, baseline) >= MIN_COLLAPSE_COUNT)
+
+
+def needs_more_seeds(figure: Figure, baseline: Figure) -> bool:
+    """Also true without a miss, if the values have moved to within TOLERANCE of the target."""
+    limit = figure.target + figure.get_sign() * TOLERANCE * abs(figure.target)
+    margin_p_value = compute_fisher_p_value(figure.count_worse(limit), len(figure.values),
+                                            baseline.count_worse(limit), len(baseline.values))
+    return (compute_regression_p_value(figure, baseline) <= SUSPICION_LEVEL
+            or margin_p_value <= SIGNIFICANCE_LEVEL or count_collapses(figure, baseline) > 0)

@@ -21,7 +21,8 @@ import tempfile
 from concurrent.futures import Executor, ThreadPoolExecutor
 from pathlib import Path
 
-from rate_statistics import SIGNIFICANCE_LEVEL, SUSPICION_LEVEL, Figure, compute_regression_p_value
+from rate_statistics import (SIGNIFICANCE_LEVEL, Figure, compute_regression_p_value, has_regressed,
+                             needs_more_seeds)
 
 ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
 RUN_TIMEOUT_SECONDS = 1200
@@ -107,9 +108,9 @@ def measure_scenario(scenario: str, baseline: Figures | None, arguments: argpars
                 empty_figure = dataclasses.replace(figure, values=[])
                 figures.setdefault(name, empty_figure).values += figure.values
         if baseline is not None:
-            p_value = min(compute_regression_p_value(figure, baseline[name])
-                          for name, figure in figures.items())
-            if not SIGNIFICANCE_LEVEL < p_value <= SUSPICION_LEVEL:
+            pairs = [(figure, baseline[name]) for name, figure in figures.items()]
+            if (any(has_regressed(*pair) for pair in pairs)
+                    or not any(needs_more_seeds(*pair) for pair in pairs)):
                 break
     return figures
 
@@ -121,7 +122,7 @@ def summarize_figure(figure: Figure) -> str:
 
 def judge_figure(figure: Figure, baseline: Figure) -> list[str]:
     verdicts = []
-    if compute_regression_p_value(figure, baseline) <= SIGNIFICANCE_LEVEL:
+    if has_regressed(figure, baseline):
         verdicts.append("REGRESSION")
     elif figure.count_misses() > 0:
         verdicts.append("EXPECTED FAILURE")

@@ -56,6 +56,13 @@ def run_script(tmp_path: Path) -> ScriptRunner:
     ([1] * 32, [1, 1, 0.2] + [1] * 29, 0, "EXPECTED FAILURE: window>=0.9 misses=1/16"),
     ([1.2] * 32, [0.95] * 32, 0, "expected_failures=0"),
     ([1.2] * 32, [0.95] * 7 + [0.89] + [0.95] * 24, 1, "REGRESSION"),
+    ([1.2] * 32, [0.91] * 20 + [0.89] + [0.91] * 11, 1, "REGRESSION: window>=0.9 misses=1/24"),
+    ([1.2] * 32, [0.91] * 32, 0, "expected_failures=0"),
+    ([1.2] * 32, [0.4] + [1.2] * 30 + [0.4], 1, "REGRESSION: window>=0.9 misses=2/32"),
+    ([1.2] * 32, [0.4] + [1.2] * 31, 0, "EXPECTED FAILURE: window>=0.9 misses=1/32"),
+    ([1.2] * 32, [0.5, 0.5] + [1.2] * 30, 0, "EXPECTED FAILURE"),
+    ([1.2, 2] * 16, [0.4, 0.4] + [1.2, 2] * 15, 0, "EXPECTED FAILURE"),
+    ([1] * 32, [0, 0] + [1] * 30, 0, "EXPECTED FAILURE"),
     ([0.5] * 32, [0.495] * 32, 0, "EXPECTED FAILURE"),
     ([0.5] * 32, [0.45] * 32, 1, "REGRESSION"),
     ([1] * 28 + [0.8] * 4, [0.8] * 32, 1, "REGRESSION"),
@@ -100,6 +107,12 @@ def test_upper_limit_fails_for_higher_values_only() -> None:
     baseline = Figure("<=", 10, [20] * 32)
     assert judge_figure(Figure("<=", 10, [25] * 8), baseline) == ["REGRESSION"]
     assert judge_figure(Figure("<=", 10, [5] * 8), baseline) == ["IMPROVEMENT"]
+
+
+@pytest.mark.parametrize("value, verdict", [(19, "EXPECTED FAILURE"), (21, "REGRESSION")])
+def test_two_values_above_twice_an_upper_limit_fail(value: float, verdict: str) -> None:
+    assert judge_figure(Figure("<=", 10, [value] * 2 + [4.5] * 30),
+                        Figure("<=", 10, [4.5] * 32)) == [verdict]
 
 
 def test_fisher_p_value() -> None:
