@@ -41,6 +41,7 @@ Probability of a failure with a baseline of 32 seeds, from 2,000 to 20,000 synth
 
 So new isolated misses with under a quarter of the seeds are usually only reported. One seed caught those more often, but no more often than it failed for an
 equally rare old miss. The first baseline has such old misses in many figures. To resolve a rarer one, record and compare with `--max-seed-count 128`.
+[The review](rate-tests-review.md) added a rule for rare but deep misses.
 
 ## Old and new tests
 
