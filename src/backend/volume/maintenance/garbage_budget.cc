@@ -13,6 +13,10 @@ constexpr std::chrono::duration<double> kWriteTimeConstant = std::chrono::minute
 // The estimate omits this much after each checkpoint, or a small volume would need a round for each
 // commit.
 constexpr double kIgnoredStripeCount = 4;
+// A volume of fewer stripes consists mostly of undersized ones. With the whole allowance only their
+// count would start its rounds, and near that limit its commits are delayed.
+constexpr double kSmallVolumeStripeCount = 16;
+constexpr double kSmallVolumeShare = 0.5;
 
 }  // namespace
 
@@ -43,7 +47,10 @@ void GarbageBudget::record_checkpoint(std::uint64_t start_live_count, std::uint6
 
 double GarbageBudget::get_allowance(double max_allowance) const {
   const double share = std::sqrt(recent_block_count_ / std::max(estimate_live_page_count(), 1.0));
-  return std::min(max_allowance, std::max(kIdleGarbageAllowance, share * max_allowance));
+  const bool is_small = estimate_live_page_count() < kSmallVolumeStripeCount * stripe_page_count_;
+  const double max_share = is_small ? kSmallVolumeShare : 1;
+  return std::min(max_allowance,
+                  std::max(kIdleGarbageAllowance, std::min(share, max_share) * max_allowance));
 }
 
 double GarbageBudget::estimate_live_page_count() const {
