@@ -90,3 +90,6 @@ so a discard leaves up to 100% of garbage until the volume is idle for five minu
 ## Simulation
 
 The simulated hosts now run `SliceScheduler`. `NearlyFullFaultTest` injects random faults while volumes collect at allowances of 5 to 40%; `TWINBLK_NEARLY_FULL_SEED_COUNT` sets its number of seeds.
+
+Of 360 seeds, 358 passed. In two, the setup filled the cluster completely and left under 3% of garbage, so the test's wait for a first round expired before any fault. It now requires a round by its end instead,
+and both pass. The intended 20,000 seeds were not run; one takes about three CPU seconds.

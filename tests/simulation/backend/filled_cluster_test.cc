@@ -128,7 +128,8 @@ TEST_P(NearlyFullFaultTest, CollectionKeepsEveryHistoryValid) {
 
   const auto& round_count = get_probe_counter("stripe_volume.collection");
   const std::uint64_t initial_round_count = round_count;
-  ASSERT_OK(scenario.run_until("collection", [&] { return round_count > initial_round_count; }));
+  // The filler's last stripe can fill the cluster, which then has no garbage until its deletion.
+  simulator.run_until([&] { return round_count > initial_round_count; }, 10s);
   FaultInjector injector(scenario, DataLoss::kNone);
   Future<> deletion = delete_filler_later(cluster, 14s);
   ASSERT_OK(injector.inject_faults(15s));
@@ -137,6 +138,7 @@ TEST_P(NearlyFullFaultTest, CollectionKeepsEveryHistoryValid) {
   progress = progress.is_ok() ? scenario.check_volumes() : progress;
   ASSERT_OK(scenario.check_histories());
   ASSERT_OK(progress);
+  EXPECT_GT(round_count, initial_round_count);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, NearlyFullFaultTest,
