@@ -159,6 +159,7 @@ import the libraries of the earlier reproducers, which are not in this repositor
 | [load-generator](decisions/load-generator.md) | Open-loop load that verifies overlapping requests |
 | [production-benchmark](decisions/production-benchmark.md) | A full host with production's ratios, and its table of time without a tracer |
 | [rate-tests](decisions/rate-tests.md) | Rate simulations on many seeds against a baseline, and independent random streams |
+| [rate-tests-review](decisions/rate-tests-review.md) | Injected regressions against the old and new rate tests, and the other tests that changed after 38b6b234 |
 | [ci-time](decisions/ci-time.md) | Precompiled headers, batched clang-tidy and ThreadSanitizer |
 | [flaky-tests](decisions/flaky-tests.md) | An integration test that failed once in CI, and the guesses that were tested |
 | [storage-fix-mutations](decisions/storage-fix-mutations.md) | Whether the tests of the storage fixes fail without them |

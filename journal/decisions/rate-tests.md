@@ -102,3 +102,9 @@ These had passed strictly with their one seed, and had no known issue:
 Several old regression limits were also passed only by the choice of the seed: readers that do not fit get 0.44 with the worst seed, against a limit of 0.55,
 and misaligned zeroing with slow syncs 0.16, against 0.4. With a fixed reference, `OverloadTest/Backend` reaches its goodput with every seed: its misses had been
 the spread of the measured peak. No seed of `GoodputReturnsAfterFaults` misses before the faults.
+
+## A ratio outside the rate scenarios
+
+`GrownClusterFillsItsNewDrives` required a ratio of 0.98 for each of three seeds, and the new garbage allowances made one of them 0.973. Over 40 seeds, the product of 38b6b234
+missed 0.98 with 5 (median 1.023, worst 0.965), and the new one with 2 (1.015, 0.973). The test now requires a mean of 0.993 in each of three sets of eight seeds, and 0.94 for every seed.
+With a normal distribution and the measured deviation of 0.022, a true mean of 0.998 fails the old test with a probability of 0.5, and the new one with 0.6.

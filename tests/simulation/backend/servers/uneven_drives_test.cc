@@ -95,17 +95,11 @@ TEST_P(UnevenDrivesTest, FullClusterOfThreeServersGainsSpaceFromTwoMore) {
                   1.5);
 }
 
+// A drive holds few units, so the ratio's standard deviation between seeds is 0.022.
 TEST_P(UnevenDrivesTest, GrownClusterFillsItsNewDrives) {
   constexpr std::size_t kOldServerCount = 6;
   constexpr std::size_t kNewServerCount = 3;
-  start_cluster(
-      {.seed = GetParam(), .server_count = kOldServerCount, .drive_size_bytes = 32 * kMiB});
-  ASSERT_NO_FATAL_FAILURE(fill_cluster());
-  for (std::size_t rack_index = 0; rack_index < kNewServerCount; ++rack_index) {
-    cluster_->add_server(rack_index);
-  }
-  get_simulator().run_for(60s);
-  ASSERT_NO_FATAL_FAILURE(fill_cluster());
+  constexpr std::uint64_t kSeedCount = 8;
   const auto compute_mean_allocated_bytes = [this](std::size_t first_index, std::size_t count) {
     std::uint64_t total_bytes = 0;
     for (std::size_t index = first_index; index < first_index + count; ++index) {
@@ -113,10 +107,24 @@ TEST_P(UnevenDrivesTest, GrownClusterFillsItsNewDrives) {
     }
     return static_cast<double>(total_bytes) / static_cast<double>(count);
   };
-  expect_at_least("new_to_old_drive_usage_ratio",
-                  compute_mean_allocated_bytes(kOldServerCount, kNewServerCount) /
-                      compute_mean_allocated_bytes(0, kOldServerCount),
-                  0.98);
+  double ratio_sum = 0;
+  for (std::uint64_t index = 0; index < kSeedCount; ++index) {
+    const std::uint64_t seed = (GetParam() - 1) * kSeedCount + index + 1;
+    SCOPED_TRACE(seed);
+    start_cluster({.seed = seed, .server_count = kOldServerCount, .drive_size_bytes = 32 * kMiB});
+    end_block_ = 0;
+    ASSERT_NO_FATAL_FAILURE(fill_cluster());
+    for (std::size_t rack_index = 0; rack_index < kNewServerCount; ++rack_index) {
+      cluster_->add_server(rack_index);
+    }
+    get_simulator().run_for(60s);
+    ASSERT_NO_FATAL_FAILURE(fill_cluster());
+    const double ratio = compute_mean_allocated_bytes(kOldServerCount, kNewServerCount) /
+                         compute_mean_allocated_bytes(0, kOldServerCount);
+    EXPECT_GE(ratio, 0.94);
+    ratio_sum += ratio;
+  }
+  expect_at_least("mean_new_to_old_drive_usage_ratio", ratio_sum / kSeedCount, 0.993);
 }
 
 TEST_P(UnevenDrivesTest, ConcurrentCollectionOfAFullClusterCompletes) {
