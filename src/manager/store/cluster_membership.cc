@@ -61,9 +61,11 @@ Status ClusterMembership::check_cluster_ids(const Generation& generation,
     const Status error = make_error(
         ErrorCode::kRefused,
         "node {} is refused: its state directory belongs to cluster_id={:x}, but this cluster has "
-        "{:x}; give it its own state directory or an empty one, and restart it{}",
+        "{:x}. If etcd was emptied, keep that directory, and {}. Otherwise give the node its own "
+        "state directory or an empty one, and restart it",
         node_name, position.cluster_id(), generation.cluster_id(),
-        may_be_emptied ? ". If etcd was emptied instead, start the other nodes" : "");
+        may_be_emptied ? "start the other nodes"
+                       : "stop the new nodes, empty etcd again and restore the metadata");
     return record_refusal(node_name, error, position, now);
   }
   const std::uint64_t device_cluster_id = position.device().cluster_id() != 0
