@@ -7,7 +7,7 @@
 
 **Cause.** `ClusterMembership::is_etcd_emptied` is false once a placement map exists, which three racks suffice for. That rule keeps another cluster's nodes from stopping a working one.
 
-**Changed.** The refusal advised an empty state directory without a condition, which would have destroyed the metadata replicas. It now names the emptied etcd first, with the remedy
+**Changed.** The refusal advised an empty state directory without a condition, which would have destroyed the metadata replicas. It now names the emptied etcd first, and the guide has the remedy
 that the tester found to work: stop the new nodes, empty etcd again, and restore.
 
 **Not tried.** Letting a cluster that has never had a volume yield to the refused nodes.

@@ -64,8 +64,7 @@ Status ClusterMembership::check_cluster_ids(const Generation& generation,
         "{:x}. If etcd was emptied, keep that directory, and {}. Otherwise give the node its own "
         "state directory or an empty one, and restart it",
         node_name, position.cluster_id(), generation.cluster_id(),
-        may_be_emptied ? "start the other nodes"
-                       : "stop the new nodes, empty etcd again and restore the metadata");
+        may_be_emptied ? "start the other nodes" : "follow docs/guide/backup.md");
     return record_refusal(node_name, error, position, now);
   }
   const std::uint64_t device_cluster_id = position.device().cluster_id() != 0
