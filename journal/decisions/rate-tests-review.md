@@ -90,6 +90,8 @@ rejected, because 32 seeds cannot exclude an old defect that affects 1 in 50. Co
   probability of 0.07. This includes rare false seals and suspensions, which are counts.
 - `peak_iops` no longer follows faster code. Until it is raised, the overload scenarios sell less than their stated fraction of the capacity.
 - `GoodputReturnsAfterFaults/22` has a median of 0 for the small volumes after the faults, so that figure cannot regress.
+- `CatchUpTakesOnlyItsShare` and `RebuildProgressesAndReservationsHold` pass only because their volumes have no root, as their predecessors did;
+  see [the side effect on the rebuild's share](../bugs/intact-stripe-reported-as-lost.md#a-side-effect-on-the-rebuilds-share).
 
 ## Other changed tests
 
@@ -102,6 +104,7 @@ This part is from reading alone. Tests that were only extended, moved or adapted
 | `StripeDestageTest.DetachCollectsTheGarbage` | **A smaller workload,** a quarter of the blocks instead of a third, because a detach now keeps much garbage. `RetainedGarbageTest` requires the old limit once the cluster needs the space |
 | `EarlierReleaseTest.ResumedOrDeletedCreationLeavesNoOrphan` | **Reversed** with the behaviour: such indexes are now kept and reported, which is the cost of keeping a removed manifest's data. Its successor requires that exactly they are reported |
 | `FaultInjector::register_empty_duplicate` | **Fewer faults:** none on a storage node while another one is damaged. That combination broke the injector's own model of one missing copy. The oracles are unchanged |
+| `GrownClusterFillsItsNewDrives` | As strict for a shift: at a true mean of 1.00 both versions fail with a probability of 0.45, at 0.99 the old with 0.69 and the new with 0.96, and at 1.01 with 0.24 and 0.04 (normal distribution, deviation 0.022). **One seed may now reach 0.94** instead of 0.98, which 38b6b234 missed too |
 | Migration aborts | As strict. The simulated operator forces its aborts, which gives the old behaviour; so only directed tests cover the new refusal. One of them now connects a client first |
 | `VhostUserSessionTest`, order of repeated requests | Another order of completions, which virtio permits. The last write's data is now checked too |
 | `FencedHolderCommitsAndDeletesNothing` | As strict for commits and deletions. It no longer requires that a fenced holder can stage, which nothing promises |
