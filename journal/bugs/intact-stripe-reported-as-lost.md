@@ -45,3 +45,6 @@ The first guesses, digest sampling and the garbage allowances, were wrong. The v
 
 The shortcut is removed, so the wait is as before. **Those two scenarios therefore understate what repair takes beside real volumes**, which have roots and never waited;
 the figures above are the best estimate. They should get roots when repair gets its fixed share of a link.
+
+That removal had a bug, which a second reader (a model) saw: a volume was noted as unlisted only inside the wait, so the second of two volumes without a root never got a verdict.
+`EveryVolumeWithoutARootInOneCheckGetsAVerdict` failed with it.

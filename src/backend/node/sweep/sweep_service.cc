@@ -92,9 +92,12 @@ class SweepService final : public ExclusionChecker {
     }
     const TimePoint listing_deadline = context_.loop.get_time() + kStepTimeout;
     for (auto& [volume_id, ids] : ids_by_volume) {
+      // Also after the deadline, which an earlier volume may use up in every check.
+      if (!volumes_.contains(volume_id) && !has_deleted_range(volume_id)) {
+        unlisted_volumes_.try_emplace(volume_id, context_.loop.get_time());
+      }
       while (!volumes_.contains(volume_id) && !has_deleted_range(volume_id) &&
              context_.loop.get_time() < listing_deadline) {
-        unlisted_volumes_.try_emplace(volume_id, context_.loop.get_time());
         urgent_end_time_ = std::max(urgent_end_time_, listing_deadline);
         listing_requested_.notify_all();
         co_await context_.loop.sleep_for(kRootPageDelay);

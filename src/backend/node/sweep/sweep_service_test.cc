@@ -174,6 +174,15 @@ TEST_F(SweepTest, RootIsLostOnlyAfterACompleteListingLacksIt) {
               ElementsAre(Pair(rootless_id_, true)));
 }
 
+TEST_F(SweepTest, EveryVolumeWithoutARootInOneCheckGetsAVerdict) {
+  StripeId other_id = rootless_id_;
+  other_id.volume_id = VolumeId{to_integer(rootless_id_.volume_id) + 1};
+  const std::vector<StripeId> ids{rootless_id_, other_id};
+  simulator.run_until_ready(sweep_->check_references(ids));
+  EXPECT_THAT(simulator.run_until_ready(sweep_->check_references(ids)),
+              ElementsAre(Pair(rootless_id_, true), Pair(other_id, true)));
+}
+
 TEST_F(SweepTest, TimeoutIsNoEvidenceOfAReference) {
   const std::vector<StripeId> ids{kLiveId, uncommitted_id_};
   store_units(ids);
