@@ -31,6 +31,60 @@ each run's own. The costs are from microbenchmarks on a Zen 4 machine, at 38b6b2
 The limit of the fill is that of the drive or of the own and destaged blocks, whichever is longer.
 That of the read-back counts a read block and a received one.
 
+## `full-host-large` at 60,000 paid IOPS
+
+These measured 30 s after the warm-up of 160 s, one after the other. During the baseline's whole run the
+machine's CPUs waited 348 s for the hypervisor, against 26 s, though only 0.04 cores in the measured interval.
+The floor of a two-copy write was 24 / 43 µs. **120,000 was not run with unlimited drives.**
+
+| | Baseline e0abf6f0 | 180e2933 |
+|---|---|---|
+| Paid IOPS served of 60,030; the limit | 60,154, with a backlog; 191,000 | 60,028; 185,000 |
+| 4 KiB write, p50 / p99 / p99.9 | 2,605 µs / 11.6 s / 11.7 s | 156 / 3,080 / 19,530 µs |
+| Read, likewise | 3,408 µs / 11.6 s / 11.7 s | 172 / 3,342 / 7,438 µs |
+| Worst window | 0 | 0.93 |
+| Fill: half / 90% / all volumes, s; the limit is 8.9 | 40 / 64 / 68 | 23 / 51 / 58 |
+| Read-back, likewise; the limit is 2.6 | 26 / 36 / 45 | 35 / 38 / 41 |
+| Back thread: computing / network / device / polling / off, % | 64 / 32 / 0 / 3 / 1 | 61 / 36 / 0 / 3 / 1 |
+| Shard 0, likewise | 51 / 18 / 15 / 16 / 0 | 45 / 22 / 17 / 17 / 0 |
+| Shard 1 | 54 / 17 / 16 / 13 / 0 | 38 / 19 / 16 / 26 / 0 |
+| Shard 2 | 50 / 18 / 17 / 14 / 0 | 41 / 23 / 17 / 19 / 0 |
+| µs for a request: necessary; shards and back thread without polling | 26; 53 and 20 | 27; 50 and 20 |
+| Sockets, on the shards + the back thread | 10.7 + 6.7 | 13.3 + 7.4 |
+| Device | 10.1 | 10.3 |
+| TLS | 4.7 + 3.2 | 4.1 + 3.8 |
+| Log and mirror | 6.8 | 4.9 |
+| Stripes and map | 4.6 | 4.0 |
+| Checksums | 3.2 + 0.8 | 2.6 + 0.9 |
+| Copies | 2.6 + 0.6 | 2.1 + 0.7 |
+| RPC | 2.2 + 1.3 | 1.9 + 1.1 |
+| Allocation | 1.8 + 1.1 | 1.1 + 1.0 |
+| XTS; read cache; vhost-user | 2.1; 2.0; 1.8 | 1.6; 1.8; 1.6 |
+| Cache device: writes; reads a second | 64,300; 39,400 | 73,000; 34,200 |
+| Its MB/s, written; read | 1,021; 389 | 1,052; 339 |
+| Storage nodes: I/Os a second; cores | 88,500; 4.0 | 91,500; 2.9 |
+| Median write, mean µs: the owner's shard meanwhile, in the order above | 1,448: 831 / 189 / 256 / 167 / 4 | 155: 73 / 35 / 29 / 31 / 0 |
+| Slowest 1%: mean; before it was sent | 11.7 s; 11.6 s | 10,270 µs; 261 |
+| The owner's shard meanwhile, µs | 10,885 / 3,437 / 5,118 / 1,986 / 0 | 3,923 / 1,888 / 1,388 / 2,288 / 523 |
+| The mirror's shard | 10,514 / 3,726 / 3,601 / 3,546 / 0 | 4,745 / 997 / 2,069 / 1,929 / 270 |
+| Waits: the copies; backend reads; rate control; dirty budget, % | 44; 25; 15; 13 | 53; 25; 18; 0 |
+| Absorbed; stripe fill (production: 0.27; 0.88) | 0.21; 0.82 | 0.25; 0.86 |
+| Copies; map pages for a block (0.60; 0.18) | 0.15; 0.03 | 0.31; 0.03 |
+| Cached leaves; destage from the device (0.06; over 0.75) | 0.11; 0.95 | 0.11; 0.96 |
+| Read misses (11%) | 23% | 22% |
+| Raw bytes for a live byte; growth for a written byte | 3.47; 0.36, **not settled** | 2.91; 0, settled |
+| Verified reads, none wrong | 2,770,053 | 2,824,252 |
+
+- **The threads are busy, not waiting.** The back thread is saturated in both runs, and the shards are 81 to 93% busy. A request
+  takes 2.6 times the necessary work. Sockets and device operations are 44% of it, so the next gain has to remove operations.
+- The baseline reaches its rate only by deferring collection, and some volumes are still 12 s behind. 180e2933 keeps up and has settled,
+  with an allowance of garbage that halves the copies.
+- The slowest writes of 180e2933 are in flight for 10 ms, while both shards work for about three quarters of that time. The
+  samples do not show whether they queue behind that work or wait for rate control.
+- In every pass the last volume has a third of the data, at the same queue depth as the others.
+- **The fit is partial.** Absorption and stripe fill match production. Read misses are twice the model's, which is harder than
+  production; map pages are a sixth and twice the share of leaves is cached, which is easier. The sizes have not been refitted.
+
 ## Runs with limited drives, and `full-host`
 
 At 97f4b9b2, which has the same product, the drives of `full-host-large` had 11 GB each.
