@@ -101,6 +101,7 @@ Result<pid_t> spawn_process(const std::vector<std::string>& arguments,
   command.push_back(std::filesystem::read_symlink("/proc/self/exe"));
   command.insert(command.end(), arguments.begin(), arguments.end());
   std::vector<char*> argument_pointers;
+  argument_pointers.reserve(command.size() + 1);
   for (std::string& argument : command) {
     argument_pointers.push_back(argument.data());
   }

@@ -82,7 +82,7 @@ class CommittingVolume : public BackendVolume {
   // States that `version` is stored with the volume's trim point, which allows deletions (B7).
   virtual void record_anchor(RootVersion version) = 0;
   // See StripeVolume. The caller keeps recording anchors.
-  virtual Future<Status> collect_before_release() = 0;
+  virtual Future<Status> collect_before_release(bool may_retain_garbage) = 0;
 };
 
 // A host's only view of the storage nodes.

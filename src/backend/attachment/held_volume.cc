@@ -140,7 +140,9 @@ class HeldVolume final : public CommittingVolume {
     co_return volume_->get_plaintext_bytes();
   }
   void record_anchor(RootVersion version) override { volume_->record_anchor(version); }
-  Future<Status> collect_before_release() override { return volume_->collect_before_release(); }
+  Future<Status> collect_before_release(bool may_retain_garbage) override {
+    return volume_->collect_before_release(may_retain_garbage);
+  }
   void set_rate(const VolumeRate& rate) override {
     store_->set_rate(rate);
     rate_ = rate;

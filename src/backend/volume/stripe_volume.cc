@@ -154,7 +154,9 @@ class OpenStripeVolume final : public StripeVolume {
     }
   }
 
-  Future<Status> collect_before_release() override { return scheduler_.collect_before_release(); }
+  Future<Status> collect_before_release(bool may_retain_garbage) override {
+    return scheduler_.collect_before_release(may_retain_garbage);
+  }
 
   VolumeUsage get_usage() const override {
     const StripeTable::Totals& totals = context_.stripes.get_totals();

@@ -125,11 +125,11 @@ class StripeVolume {
   // States that `version` is stored outside the storage nodes, which allows deletions (B7).
   virtual void record_anchor(RootVersion version) = 0;
 
-  // Collects down to the allowance of an idle volume, unless it has retained garbage and the
-  // cluster has enough space. It completes when the removed stripes are deleted and a root names an
-  // anchored checkpoint that covers every stripe so far. The caller keeps anchoring commits
-  // meanwhile. Abandoning it is harmless.
-  virtual Future<Status> collect_before_release() = 0;
+  // Collects down to the allowance of an idle volume, unless `may_retain_garbage` is set, there is
+  // much garbage and the cluster has enough space. It completes when the removed stripes are
+  // deleted and a root names an anchored checkpoint that covers every stripe so far. The caller
+  // keeps anchoring commits meanwhile. Abandoning it is harmless.
+  virtual Future<Status> collect_before_release(bool may_retain_garbage = true) = 0;
 
   // Rewrites the stripes of these groups in the background, unless the cluster is nearly full.
   virtual void set_closed_groups(std::set<GroupId> group_ids) = 0;

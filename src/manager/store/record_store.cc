@@ -26,7 +26,7 @@ Future<Result<KeyValue>> RecordStore::read_entry(std::string key) {
   if (direct_read_count_ >= kMaxDirectReadCount && cache_.check_freshness().is_ok()) {
     const Status status = co_await cache_.synchronize();
     CO_RETURN_IF_ERROR(status);
-    co_return cache_.get_entry(std::move(key));
+    co_return cache_.get_entry(key);
   }
   ++direct_read_count_;
   const absl::Cleanup end_read = [this] { --direct_read_count_; };

@@ -148,6 +148,23 @@ INSTANTIATE_TEST_SUITE_P(Seeds, NearlyFullFaultTest,
 
 class RetainedGarbageTest : public ScriptedFixture {
  protected:
+  static constexpr std::uint64_t kBlockCount = 2048;
+  static constexpr std::uint64_t kLiveRawBytes = 3 * kBlockCount * kBlockSize;
+
+  void start_cluster_with_garbage() {
+    options.storage_count = 3;
+    options.storage_size_bytes = 64 * kMiB;
+    options.stripes.stripe_data_page_count = 32;
+    start_cluster();
+    for (const std::uint64_t count : {std::uint64_t{16}, std::uint64_t{8}}) {
+      for (std::uint64_t block = 0; block < kBlockCount; block += 16) {
+        ASSERT_OK(
+            run_operation(get_guest(*owner).write_blocks({block, count}, count == 16 ? 1 : 2)));
+      }
+      ASSERT_OK(run_operation(destage_volume()));
+    }
+  }
+
   std::uint64_t check_raw_bytes() {
     admin::v1::CheckVolumeRequest request;
     request.set_name(kVolumeName);
@@ -169,18 +186,7 @@ class RetainedGarbageTest : public ScriptedFixture {
 };
 
 TEST_F(RetainedGarbageTest, DetachedVolumeIsRewrittenOnceTheClusterNeedsTheSpace) {
-  constexpr std::uint64_t kBlockCount = 2048;
-  constexpr std::uint64_t kLiveRawBytes = 3 * kBlockCount * kBlockSize;
-  options.storage_count = 3;
-  options.storage_size_bytes = 64 * kMiB;
-  options.stripes.stripe_data_page_count = 32;
-  start_cluster();
-  for (const std::uint64_t count : {std::uint64_t{16}, std::uint64_t{8}}) {
-    for (std::uint64_t block = 0; block < kBlockCount; block += 16) {
-      ASSERT_OK(run_operation(get_guest(*owner).write_blocks({block, count}, count == 16 ? 1 : 2)));
-    }
-    ASSERT_OK(run_operation(destage_volume()));
-  }
+  ASSERT_NO_FATAL_FAILURE(start_cluster_with_garbage());
   ASSERT_OK(run_operation(detach_volume()));
   ASSERT_TRUE(wait_for_release(/*has_retained_garbage=*/true));
   simulator->run_for(10s);
@@ -192,6 +198,15 @@ TEST_F(RetainedGarbageTest, DetachedVolumeIsRewrittenOnceTheClusterNeedsTheSpace
   EXPECT_LT(check_raw_bytes(), kLiveRawBytes * 12 / 10);
   EXPECT_EQ(read_backend_block(kBlockCount - 9), 2);
   EXPECT_EQ(read_backend_block(kBlockCount - 8), 1);
+}
+
+// No manager grants a lease for the garbage of a volume that has an attachment.
+TEST_F(RetainedGarbageTest, VolumeOfADeadHostIsCollectedBeforeItsRelease) {
+  ASSERT_NO_FATAL_FAILURE(start_cluster_with_garbage());
+  cluster->crash_node(*owner, CrashMode::kPowerLoss);
+  ASSERT_TRUE(wait_for_release(/*has_retained_garbage=*/false));
+  EXPECT_LT(check_raw_bytes(), kLiveRawBytes * 12 / 10);
+  EXPECT_EQ(read_backend_block(kBlockCount - 9), 2);
 }
 
 }  // namespace

@@ -101,7 +101,8 @@ Future<> MaintenanceScheduler::wait_for_commit_capacity(bool adds_entries) {
   commit_time_ = context_.loop.get_time();
 }
 
-Future<Status> MaintenanceScheduler::collect_before_release() {
+Future<Status> MaintenanceScheduler::collect_before_release(bool may_retain_garbage) {
+  should_collect_at_release_ |= !may_retain_garbage;
   ++release_count_;
   const absl::Cleanup end_release = [this] { --release_count_; };
   // The step in progress may have begun before this call.

@@ -19,7 +19,7 @@ class MaintenanceScheduler {
   // Completes when the caller may add a commit record, or the volume has failed.
   Future<> wait_for_commit_capacity(bool adds_entries);
   // See StripeVolume.
-  Future<Status> collect_before_release();
+  Future<Status> collect_before_release(bool may_retain_garbage);
   // See VolumeUsage.
   bool has_retained_garbage() const;
 
