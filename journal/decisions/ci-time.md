@@ -105,3 +105,10 @@ With stripes a cold run took 2,378 s. Under ASan the simulations take 6 to 12 ti
 None was worth its loss. Instead the fault tests run beside the integration tests, and the sanitized simulations and lint beside the sanitized real-process tests.
 ASan runs 100 of the 300 random scenarios and omits the check that a seed repeats; the release build runs all of them.
 At a load average of 130, the managers suspended the FUSE drives of `test_power_loss.py` as slow, and it timed out.
+
+## Forty seeds in one process
+
+On a machine that ran a second CI beside it, the two `RandomServerFaultsTest.ResultsMatch*` cases took 1,007 s and over 1,200 s under ASan, which is ctest's timeout, and ended that stage alone.
+They take 40 to 50 s in the release build. ASan now runs the same 80 runs as ten tests, and only the release build counts their branches.
+
+The rate scenarios on many seeds cost about 50 CPU-minutes, and the release ctest takes 237 s with them. The previous release is built and tested beside the integration tests.

@@ -460,17 +460,24 @@ Result<std::uint64_t> RandomFaultRun::run_episodes() {
   return simulator_.get_trace_hash();
 }
 
+constexpr std::uint64_t kDefaultSeedCount = 40;
+constexpr std::uint64_t kPartitionSeedCount = 4;
+
+void expect_valid_runs(std::uint64_t first_seed, std::uint64_t seed_count, bool has_unmounts) {
+  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
+    const Result<std::uint64_t> result = RandomFaultRun(seed, has_unmounts).run_episodes();
+    EXPECT_TRUE(result.is_ok()) << "seed=" << seed << " has_unmounts=" << has_unmounts << ": "
+                                << result.get_status().get_message();
+  }
+}
+
 // The parameter is true if servers lose their mounts.
 class RandomServerFaultsTest : public ::testing::TestWithParam<bool> {};
 
 // TWINBLK_FIRST_SEED and TWINBLK_SEED_COUNT select other seeds; SPDLOG_LEVEL=info lists the faults.
 TEST_P(RandomServerFaultsTest, ResultsMatchTheModelAndRedundancyReturns) {
-  const std::uint64_t first_seed = read_environment_integer("TWINBLK_FIRST_SEED", 1);
-  const std::uint64_t seed_count = read_environment_integer("TWINBLK_SEED_COUNT", 40);
-  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    const Result<std::uint64_t> result = RandomFaultRun(seed, GetParam()).run_episodes();
-    EXPECT_TRUE(result.is_ok()) << "seed=" << seed << ": " << result.get_status().get_message();
-  }
+  expect_valid_runs(read_environment_integer("TWINBLK_FIRST_SEED", 1),
+                    read_environment_integer("TWINBLK_SEED_COUNT", kDefaultSeedCount), GetParam());
   for (const char* name :
        {"drive.failed", "drive.torn_unit_deleted", "drive.write_refused_for_group_version",
         "repair.released_units_erased", "repair.unit_copied", "repair.unit_decoded",
@@ -495,6 +502,20 @@ TEST(ClosedGroupTest, MissedDeletionDoesNotDelayADrain) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Unmounts, RandomServerFaultsTest, ::testing::Bool());
+
+// The same seeds in parallel tests, because one process needs up to 20 minutes for them under ASan.
+// The parameter is the first seed.
+class PartitionedServerFaultsTest : public ::testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(PartitionedServerFaultsTest, ResultsMatchTheModel) {
+  for (const bool has_unmounts : {false, true}) {
+    expect_valid_runs(GetParam(), kPartitionSeedCount, has_unmounts);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PartitionedServerFaultsTest,
+                         ::testing::Range<std::uint64_t>(1, 1 + kDefaultSeedCount,
+                                                         kPartitionSeedCount));
 
 }  // namespace
 }  // namespace twinblk::stripe::testing
