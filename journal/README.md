@@ -6,7 +6,7 @@ guesses and the choice. Its figures date from that decision; [docs](../docs) has
 Each file in [bugs](bugs) records one bug: its finder, its symptom, its cause, the fix or the failed attempts, its test and
 its cost. The tables omit most of them. A prefix such as `k14` is the id under which the bug was first listed. [fix-costs](decisions/fix-costs.md) has what
 the fixes cost together, and how the fixes themselves went wrong.
-`bugs/reproducers.tar.xz` has the model-written scripts, reports, leads and test reviews of the independent testers of 4020294 and of its fixes, the later ones under `094c9aa8/`, `cd8e8948/` and `19871c9e/`. They
+`bugs/reproducers.tar.xz` has the model-written scripts, reports, leads and test reviews of the independent testers of 4020294 and of its fixes, the later ones under `094c9aa8/`, `cd8e8948/`, `19871c9e/` and `180e2933/`. They
 import the libraries of the earlier reproducers, which are not in this repository.
 
 ## Overall design
@@ -159,6 +159,7 @@ import the libraries of the earlier reproducers, which are not in this repositor
 | [load-generator](decisions/load-generator.md) | Open-loop load that verifies overlapping requests |
 | [production-benchmark](decisions/production-benchmark.md) | A full host with production's ratios, and its table of time without a tracer |
 | [rate-tests](decisions/rate-tests.md) | Rate simulations on many seeds against a baseline, and independent random streams |
+| [first-checks-of-0.2.0](decisions/first-checks-of-0.2.0.md) | Two testers on the back threads, the garbage allowances and rolling upgrades |
 | [rate-tests-review](decisions/rate-tests-review.md) | Injected regressions against the old and new rate tests, and the other tests that changed after 38b6b234 |
 | [ci-time](decisions/ci-time.md) | Precompiled headers, batched clang-tidy and ThreadSanitizer |
 | [flaky-tests](decisions/flaky-tests.md) | An integration test that failed once in CI, and the guesses that were tested |

@@ -46,6 +46,7 @@ On real processes, `repeated_write_fuzz.py` with one crash in each round failed 
 
 **Limit.** The write still takes effect twice over an overwrite that preceded the host's last start (the expected failures `DoesNotUndoAnOverwriteThatPrecededThe*`).
 By reading, it also does over partial overwrites of one block that were unfinished together, and over an earlier fetched large write that it had passed. No acknowledged write is lost to an older acknowledged one.
+An independent tester (a model) then saw a repeat in 3 of 408 kills of a host under overlapping partial writes, and in none of 301 with whole blocks. It did not confirm the cause.
 
 Holding back each modification until the overlapping vhost-user writes are in the used ring would close the case of an overwrite in flight. It was rejected on paper: every write would need an overlap search,
 and a held NBD request either blocks its connection's discards in a full cluster, or needs a second queue with the ordering and cancellation of the volume's own.
