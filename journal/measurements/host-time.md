@@ -112,3 +112,41 @@ whose cluster is two thirds full, not the scenario as it is now.
 
 In `full-host` the slowest writes wait behind other work on both shards, which hardly poll meanwhile. In every
 pass the last volume was the one with a third of the data.
+
+## `full-host`, the baseline against 36adc3be
+
+```sh
+bench/performance.py full-host --duration 60 --summary
+bench/performance.py full-host --duration 10 --summary --bench-options '--rate-scale 2'
+```
+
+Three runs of each commit alternated on a dedicated 32-core machine, without `--profile`. A run is both commands, and the hypervisor's wait is
+for both; the withheld cores are those of the measured interval. These are all the runs: none failed, and no read was wrong. The back thread
+was 100% busy in all. Latencies are p50 / p99 / p99.9, in µs without a unit.
+
+**60,057 offered, for 60 s**
+
+| Run | Served | 4 KiB write | Read | Worst window | Host cores | Cache bytes for a byte | Copies for a block | Raw bytes for a live byte; growth | Verified reads | Wait, s; withheld cores |
+|---|---|---|---|---|---|---|---|---|---|---|
+| e0abf6f0, 1 | 51,728 | 5.2 s / 20.9 s / 21.5 s | 5.1 s / 20.9 s / 21.5 s | 0 | 3.87 | 3.33 | 0.24 | 3.74; −0.01 | 1,604,108 | 53.6; 0.28 |
+| e0abf6f0, 2 | 60,056 | 385 / 2.4 s / 2.6 s | 424 / 2.4 s / 2.6 s | 0 | 3.96 | 3.29 | 0.23 | 3.63; 0.04 | 1,750,697 | 16.7; 0.03 |
+| e0abf6f0, 3 | 57,332 | 301 / 6.0 s / 6.5 s | 311 / 6.0 s / 6.4 s | 0 | 3.96 | 3.35 | 0.23 | 3.64; 0.12, **not settled** | 1,719,460 | 9.3; 0.06 |
+| 36adc3be, 1 | 58,435 | 257 / 7.2 s / 7.5 s | 358 / 7.2 s / 7.5 s | 0.347 | 3.90 | 3.31 | 0.32 | 2.98; 0.01 | 1,719,763 | 9.3; 0.02 |
+| 36adc3be, 2 | 60,121 | 293 / 7.8 s / 8.0 s | 473 / 7.8 s / 8.0 s | 0.205 | 3.90 | 3.29 | 0.33 | 2.97; −0.09 | 1,743,741 | 4.2; 0.02 |
+| 36adc3be, 3 | 58,407 | 247 / 6.6 s / 6.8 s | 315 / 6.5 s / 6.7 s | 0.337 | 3.94 | 3.35 | 0.32 | 2.96; 0.01 | 1,725,105 | 5.3; 0.01 |
+
+**119,860 offered, for 10 s.** In every run, writes and reads took 6.0 / 10.9 / 11.0 s, which is the backlog, and the worst window was 0.
+
+| Run | Served | Host cores | Cache bytes for a byte | Copies for a block | Raw bytes for a live byte; growth | Verified reads | Withheld cores |
+|---|---|---|---|---|---|---|---|
+| e0abf6f0, 1 | 62,259 | 3.57 | 3.04 | 0.26 | 3.84; 0.21, **not settled** | 1,131,715 | 0.01 |
+| e0abf6f0, 2 | 55,589 | 3.52 | 3.14 | 0.29 | 3.84; 0.30, **not settled** | 1,075,070 | 0.06 |
+| e0abf6f0, 3 | 60,050 | 3.55 | 3.14 | 0.28 | 3.84; −0.06 | 1,136,982 | 0.01 |
+| 36adc3be, 1 | 49,558 | 3.55 | 3.33 | 0.35 | 3.17; −0.18, **not settled** | 1,090,245 | 0.05 |
+| 36adc3be, 2 | 57,431 | 3.55 | 3.14 | 0.34 | 3.18; 0 | 1,117,060 | 0.01 |
+| 36adc3be, 3 | 57,192 | 3.57 | 3.20 | 0.34 | 3.18; −0.06 | 1,117,331 | 0.01 |
+
+- **Neither commit sustains 60,000 for 60 s without a backlog of seconds.** The median p99 of writes is 7.2 s against the baseline's 6.0 s, within its range.
+- **These runs show no gain in rate.** The medians are 58,435 against 57,332, and at twice the load 57,192 against 60,050. Both are within the baseline's range.
+- At 60,000, 36adc3be takes 18% less raw space and copies 40% more blocks. Its worst window is 0.21 to 0.35 instead of 0.
+- The hypervisor's wait was higher in the baseline's runs, above all in the first, so the lower write p50 of 36adc3be is weak evidence.
