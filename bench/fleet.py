@@ -23,16 +23,20 @@ def open_machine(options: argparse.Namespace) -> Machine:
     return Machine(options.deployment, options.machine, options.root, options.binaries)
 
 
+def write_deployment(binary_directory: Path, deployment: Path, layout: Layout) -> None:
+    subprocess.run([binary_directory / "twinblk", "certificate", "create-ca", "--directory",
+                    deployment], check=True, stdout=subprocess.DEVNULL)
+    subprocess.run([binary_directory / "twinblk", "key", "generate", deployment / "master.key"],
+                   check=True, stdout=subprocess.DEVNULL)
+    (deployment / "fleet.json").write_text(json.dumps(dataclasses.asdict(layout)))
+
+
 def plan_fleet(options: argparse.Namespace) -> Json:
     layout = Layout(**{field.name: getattr(options, field.name)
                        for field in dataclasses.fields(Layout)})
     if len(layout.rack_machines) < layout.reserved_rack_count + 2:
         sys.exit("--rack-machines must list at least --reserved-rack-count plus 2 machines")
-    subprocess.run([options.binaries / "twinblk", "certificate", "create-ca", "--directory",
-                    options.deployment], check=True, stdout=subprocess.DEVNULL)
-    subprocess.run([options.binaries / "twinblk", "key", "generate",
-                    options.deployment / "master.key"], check=True, stdout=subprocess.DEVNULL)
-    (options.deployment / "fleet.json").write_text(json.dumps(dataclasses.asdict(layout)))
+    write_deployment(options.binaries, options.deployment, layout)
     return {"node_count": len(layout.nodes)}
 
 

@@ -30,7 +30,7 @@ class Node:
 
 @dataclass(frozen=True)
 class Layout:
-    """Each rack machine is one rack of hosts, and each storage machine one of storage nodes."""
+    """Each entry of a list of machines is one rack. A machine may have several entries."""
 
     rack_machines: list[str]
     storage_machines: list[str]
@@ -53,14 +53,17 @@ class Layout:
     @cached_property
     def nodes(self) -> list[Node]:
         nodes = []
+        first_host_offset = 10 + self.storage_nodes_per_rack
         for role, machines, count, port_offset in (
             ("etcd", self.etcd_machines, 1, 0),
             ("manager", self.manager_machines, 1, 2),
             ("storage", self.storage_machines, self.storage_nodes_per_rack, 10),
-            ("host", self.rack_machines, self.hosts_per_rack, 10 + self.storage_nodes_per_rack),
+            ("host", self.rack_machines, self.hosts_per_rack, first_host_offset),
         ):
             for index in range(len(machines) * count):
                 rack_index, slot = divmod(index, count)
+                slot += (machines[:rack_index].count(machines[rack_index])
+                         * (first_host_offset + self.hosts_per_rack))
                 nodes.append(Node(f"{role}{index}", role, f"{role}-rack{rack_index}",
                                   machines[rack_index], self.first_port + port_offset + slot))
         return nodes

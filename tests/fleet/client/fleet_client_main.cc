@@ -1,5 +1,5 @@
-// The guests and the operator of bench/fleet.py; docs/design/testing.md. Both commands read a
-// JSON array on standard input, and print it with each element's outcome added.
+// The guests and the operator of bench/fleet.py; docs/design/testing.md. Both read a JSON array
+// on standard input, and print it with each element's outcome added. `delay` is for storms.py.
 
 #include <CLI/CLI.hpp>
 #include <iostream>
@@ -7,6 +7,7 @@
 
 #include "app/daemon/daemons.h"
 #include "fleet/client/bulk_operator.h"
+#include "fleet/client/delay_proxy.h"
 #include "fleet/client/light_guest.h"
 
 namespace twinblk {
@@ -58,8 +59,18 @@ int run_program(int argument_count, char** arguments) {
   operate.add_option("--clients", client_count)->check(CLI::PositiveNumber);
   operate.add_option("--start-ns", start_ns);
   const CLI::App& load = *app.add_subcommand("load", "Run guests");
+  std::string device_name;
+  std::int64_t delay_us = 0;
+  CLI::App& delay = *app.add_subcommand("delay", "Delay the packets of a TUN device");
+  delay.add_option("--device", device_name)->required();
+  delay.add_option("--delay-us", delay_us)->required()->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argument_count, arguments);
 
+  if (delay.parsed()) {
+    fmt::print(stderr, "fleet_client: {}\n",
+               run_delay_proxy(device_name, std::chrono::microseconds(delay_us)));
+    return 1;
+  }
   raise_file_limit();
   const Json input = Json::parse(std::cin);
   const Result<Json> output = load.parsed()
