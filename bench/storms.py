@@ -43,7 +43,7 @@ def run_delay_proxy(binary_directory: Path, round_trip_ms: float) -> Iterator[No
         raise OSError(ctypes.get_errno(), "a network namespace needs root")
     for command in ("link set lo up", f"tuntap add dev {DEVICE_NAME} mode tun",
                     f"address add {OWN_ADDRESS} peer {DELAYED_ADDRESS} dev {DEVICE_NAME}",
-                    f"link set {DEVICE_NAME} mtu 60000 txqueuelen 100000 up"):
+                    f"link set {DEVICE_NAME} mtu 60000 txqueuelen 30000 up"):
         subprocess.run(["ip", *command.split()], check=True)
     with subprocess.Popen([binary_directory / "fleet_client", "delay", "--device", DEVICE_NAME,
                            "--delay-us", str(round(round_trip_ms * 500))]) as proxy:

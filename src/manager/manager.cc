@@ -117,10 +117,19 @@ class ActiveManager final : public Manager {
   // The server's handlers use the placement controller, which needs the server to be constructed.
   ~ActiveManager() override { rpc_server_.reset(); }
 
-  Future<Status> synchronize_revocations(bool accepts_stale, Duration timeout) override {
-    return accepts_stale && (has_stored_revocations_ || context_.cache.is_loaded())
-               ? Future<Status>::make_ready()
-               : load_current_revocations(services_, timeout);
+  Future<Status> synchronize_revocations(bool accepts_stale, Duration timeout,
+                                         std::function<void()> start) override {
+    Result<bool> is_cache_current = false;
+    if (!accepts_stale || !(has_stored_revocations_ || context_.cache.is_loaded())) {
+      is_cache_current = co_await load_current_revocations(services_, timeout);
+      CO_RETURN_IF_ERROR(is_cache_current);
+    }
+    if (*is_cache_current) {
+      context_.cache.run_synchronized(start);
+    } else {
+      start();
+    }
+    co_return Status();
   }
   Future<Result<api::CommandBinding>> bind_command(api::BindCommandRequest request,
                                                    Duration timeout) override {

@@ -49,9 +49,11 @@ class Manager {
  public:
   virtual ~Manager() = default;
 
-  // Completes once ManagerOptions::revocations has received every revocation that preceded the
-  // call. With `accepts_stale`, any earlier record suffices, so that queries work without etcd.
-  virtual Future<Status> synchronize_revocations(bool accepts_stale, Duration timeout) = 0;
+  // Calls `start` once ManagerOptions::revocations has received every revocation that preceded this
+  // call. With `accepts_stale`, any earlier record suffices, so that queries work without etcd. The
+  // operation that `start` begins shares the barrier.
+  virtual Future<Status> synchronize_revocations(bool accepts_stale, Duration timeout,
+                                                 std::function<void()> start) = 0;
 
   virtual Future<Result<admin::v1::CommandBinding>> bind_command(
       admin::v1::BindCommandRequest request, Duration timeout) = 0;

@@ -139,7 +139,12 @@ Future<Result<Response>> repeat_attempt(Operation& operation, Attempt<Request, R
       status = operation.check_binding();
     }
     if (status.is_ok()) {
-      Result<Response> response = co_await attempt(operation, request);
+      const auto start_attempt = [&] { return attempt(operation, request); };
+      // Some queries answer without etcd.
+      Future<Result<Response>> running_attempt =
+          kIsQuery<Request> ? start_attempt()
+                            : operation.context.records.run_after_barrier(start_attempt);
+      Result<Response> response = co_await running_attempt;
       status = response.get_status();
       if (status.is_ok() && !kIsQuery<Request>) {
         status = co_await operation.replicate_changes();

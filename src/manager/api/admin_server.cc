@@ -131,16 +131,22 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
   template <typename Method, typename Request, typename Response>
   Future<Status> run_method(Method method, const Context* context, const Request* request,
                             Response* response, Caller caller, bool is_query) {
-    if (!kIsLivenessProbe<Request>) {
+    Future<Result<Response>> operation;
+    const std::function<void()> start = [&] {
+      const Status access = check_access(caller);
+      operation = access.is_ok()
+                      ? std::invoke(method, manager_, *request, get_operation_timeout(*context))
+                      : Future<Result<Response>>::make_ready(access);
+    };
+    if (kIsLivenessProbe<Request>) {
+      start();
+    } else {
       // An emptied etcd accepts a revoked manager, but no node would report to its restore.
       CO_RETURN_IF_ERROR(check_revocation(identity_));
-      const Status status =
-          co_await manager_.synchronize_revocations(is_query, get_operation_timeout(*context));
+      const Status status = co_await manager_.synchronize_revocations(
+          is_query, get_operation_timeout(*context), start);
       CO_RETURN_IF_ERROR(status);
     }
-    CO_RETURN_IF_ERROR(check_access(caller));
-    Future<Result<Response>> operation =
-        std::invoke(method, manager_, *request, get_operation_timeout(*context));
     do {
       Future<> timer = loop_.sleep_for(kRevocationCheckInterval);
       co_await wait_for_any(operation, timer);

@@ -21,7 +21,9 @@ constexpr Duration kTimeout = std::chrono::seconds(60);
 
 class MockManager : public Manager {
  public:
-  Future<Status> synchronize_revocations(bool /*accepts_stale*/, Duration /*timeout*/) override {
+  Future<Status> synchronize_revocations(bool /*accepts_stale*/, Duration /*timeout*/,
+                                         std::function<void()> start) override {
+    start();
     return Future<Status>::make_ready();
   }
   MOCK_METHOD(Future<Result<api::CommandBinding>>, bind_command,

@@ -337,7 +337,9 @@ Future<Result<proto::AccessVersionList>> ControlService::list_access_versions(
 
 Future<Result<proto::GetVolumeKeysResponse>> ControlService::get_volume_keys(
     const PeerIdentity& peer, proto::GetVolumeKeysRequest request) {
-  return issue_volume_keys(context_, peer.name, request.volume_id());
+  return context_.records.run_after_barrier([this, host = peer.name, request] {
+    return issue_volume_keys(context_, host, request.volume_id());
+  });
 }
 
 Future<Result<proto::SignedCapability>> ControlService::get_capability(

@@ -136,19 +136,19 @@ void set_reinstated(proto::RevocationRecord& record, const std::string& name, bo
   }
 }
 
-Future<Status> synchronize_record(Operation& operation) {
+Future<Result<bool>> synchronize_record(Operation& operation) {
   ManagerContext& context = operation.context;
   while (true) {
     Status status = co_await context.cache.synchronize();
     if (status.is_ok()) {
-      co_return status;
+      co_return true;
     }
     // The cache does not follow an etcd that needs a restore, which must still be possible.
     const Status state = co_await context.store.confirm_state();
     if (!state.is_ok()) {
       std::ignore =
           context.cache.apply_revocations(context.store.get_replica().find_entry(kRevocationsKey));
-      co_return Status();
+      co_return false;
     }
     status = co_await operation.wait_before_retry(status);
     CO_RETURN_IF_ERROR(status);
@@ -157,10 +157,10 @@ Future<Status> synchronize_record(Operation& operation) {
 
 }  // namespace
 
-Future<Status> load_current_revocations(AdminServices& services, Duration timeout) {
+Future<Result<bool>> load_current_revocations(AdminServices& services, Duration timeout) {
   Operation operation(services);
   Future<> timer = services.context.loop.sleep_for(timeout);
-  Future<Status> result = synchronize_record(operation);
+  Future<Result<bool>> result = synchronize_record(operation);
   co_await wait_for_any(result, timer);
   co_return result.is_ready() ? result.take_value() : operation.make_timeout_error(timeout);
 }

@@ -16,6 +16,7 @@ Future<Result<admin::v1::Revocations>> try_list_revocations(
     Operation& operation, const admin::v1::ListRevocationsRequest& request);
 
 // Completes once the cache's observer has received the record that etcd had at the call.
-Future<Status> load_current_revocations(AdminServices& services, Duration timeout);
+// Returns whether it has synchronized the cache.
+Future<Result<bool>> load_current_revocations(AdminServices& services, Duration timeout);
 
 }  // namespace twinblk

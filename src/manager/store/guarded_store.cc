@@ -178,10 +178,14 @@ proto::MetadataPosition GuardedStore::sign_earlier_position(Revision revision) {
   return signer_.sign_position(std::move(position));
 }
 
+bool GuardedStore::is_usable() const {
+  return is_verified_ && !needs_snapshot_ && history_.revision >= add_base(term_revision_);
+}
+
 // Replacing etcd's data breaks the watch, so a failed watch suspends all access until
 // verify_store() has succeeded and get_position() includes the latest term.
 Future<Status> GuardedStore::wait_until_usable() {
-  while (!is_verified_ || needs_snapshot_ || history_.revision < add_base(term_revision_)) {
+  while (!is_usable()) {
     co_await progress_.wait();
     CO_RETURN_IF_ERROR(watch_error_);
   }
@@ -203,11 +207,27 @@ Status GuardedStore::finish_operation(Revision start_revision, Revision raw_revi
   return {};
 }
 
-Future<Result<KeyValue>> GuardedStore::read_key(std::string key) {
+Future<Result<Revision>> GuardedStore::commit_barrier() {
   const Status status = co_await wait_until_usable();
   CO_RETURN_IF_ERROR(status);
   const Revision start_revision = latest_revision_;
-  Result<KeyValue> entry = co_await raw_store_.read_key(std::move(key));
+  const Result<Revision> revision = co_await raw_store_.commit_barrier();
+  CO_RETURN_IF_ERROR(revision);
+  CO_RETURN_IF_ERROR(finish_operation(start_revision, *revision, *revision));
+  co_return add_base(*revision);
+}
+
+Future<Result<KeyValue>> GuardedStore::read_key(std::string key) {
+  const Result<Revision> revision = co_await commit_barrier();
+  CO_RETURN_IF_ERROR(revision);
+  if (is_usable() && check_state().is_ok() && history_.revision >= *revision) {
+    KeyValue watched_entry = replica_.find_entry(key);
+    watched_entry.read_revision = history_.revision;
+    co_return std::move(watched_entry);
+  }
+  const Revision start_revision = *revision;
+  Result<KeyValue> entry =
+      co_await raw_store_.read_key_at_least(std::move(key), start_revision - get_base());
   CO_RETURN_IF_ERROR(entry);
   CO_RETURN_IF_ERROR(finish_operation(start_revision, entry->revision, entry->read_revision));
   entry->revision = add_base(entry->revision);

@@ -26,9 +26,11 @@ class GuardedStore final : public MetadataStore {
  public:
   GuardedStore(EventLoop& loop, Network& network, MetadataStore& raw_store);
 
+  // It asks etcd for the value only if the watch is behind the barrier.
   Future<Result<KeyValue>> read_key(std::string key) override;
   Future<Result<KeyValueList>> read_prefix(std::string prefix) override;
   Future<Result<Revision>> commit(Transaction transaction) override;
+  Future<Result<Revision>> commit_barrier() override;
   // Returns only the latest change of each key.
   Future<Result<KeyValueList>> wait_for_changes(std::string prefix, Revision revision) override;
   Future<std::vector<Status>> list_member_errors() override {
@@ -92,6 +94,7 @@ class GuardedStore final : public MetadataStore {
   Future<Result<MetadataHistory>> read_history();
 
  private:
+  bool is_usable() const;
   Revision get_base() const;
   Revision add_base(Revision raw_revision) const;
   // Call when a raw operation that began at `start_revision` has returned `raw_revision`, and etcd

@@ -61,28 +61,43 @@ Future<Status> MetadataCache::wait_until_loaded() {
   co_return is_loaded_ ? Status() : check_freshness();
 }
 
-Future<Status> MetadataCache::wait_for_store_revision() {
-  const Revision known_revision = revision_;
-  // The watch covers every key, so revision_ reaches any revision that a read reports.
-  const Result<KeyValueList> snapshot = co_await store_.read_prefix(std::string(kClusterKey));
-  if (!snapshot.is_ok()) {
-    co_return make_error(ErrorCode::kUnavailable, "etcd is unavailable: {}", snapshot.get_status());
-  }
-  if (snapshot->revision < known_revision) {
-    co_return make_error(ErrorCode::kUnavailable, "etcd went back from revision={} to {}",
-                         known_revision, snapshot->revision);
-  }
-  Future<> timer = loop_.sleep_for(kSynchronizationTimeout);
-  while (!is_loaded_ || revision_ < snapshot->revision) {
-    if (timer.is_ready()) {
-      co_return make_error(ErrorCode::kUnavailable,
-                           "the manager's cache at revision={} lags behind etcd at revision={}",
-                           revision_, snapshot->revision);
-    }
-    Future<> progress = progress_.wait();
-    co_await wait_for_any(progress, timer);
+Future<Status> MetadataCache::synchronize() {
+  const Result<bool> is_current = co_await try_synchronize(kSynchronizationTimeout);
+  CO_RETURN_IF_ERROR(is_current);
+  if (!*is_current) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the manager's cache at revision={} lags behind etcd at revision={}",
+                         revision_, store_.get_position().latest_revision());
   }
   co_return Status();
+}
+
+Future<Result<bool>> MetadataCache::try_synchronize(Duration watch_timeout) {
+  if (is_synchronized_) {
+    co_return true;
+  }
+  const Revision known_revision = revision_;
+  // The watch covers every key, so revision_ reaches any revision that a barrier reports.
+  const Result<Revision> revision = co_await store_.commit_barrier();
+  if (!revision.is_ok()) {
+    co_return make_error(ErrorCode::kUnavailable, "etcd is unavailable: {}", revision.get_status());
+  }
+  if (*revision < known_revision) {
+    co_return make_error(ErrorCode::kUnavailable, "etcd went back from revision={} to {}",
+                         known_revision, *revision);
+  }
+  co_return co_await wait_for_revision(*revision, watch_timeout);
+}
+
+Future<bool> MetadataCache::wait_for_revision(Revision revision, Duration timeout) {
+  const TimePoint deadline = loop_.get_time() + timeout;
+  while (!is_loaded_ || revision_ < revision) {
+    if (loop_.get_time() >= deadline) {
+      co_return false;
+    }
+    co_await wait_at_most(loop_, deadline - loop_.get_time(), progress_.wait());
+  }
+  co_return true;
 }
 
 Future<> MetadataCache::follow_store() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
@@ -17,7 +18,6 @@
 #include "manager/store/partner_selector.h"
 #include "manager/store/records.h"
 #include "manager/store/replica_nodes.h"
-#include "metadata/coalesced_read.h"
 #include "proto/security.pb.h"
 
 namespace twinblk {
@@ -41,7 +41,21 @@ class MetadataCache {
   // Waits briefly for the first load, so that a request that arrives at startup succeeds.
   Future<Status> wait_until_loaded();
   // Waits until the cache reflects every transaction that committed before the call.
-  Future<Status> synchronize() { return synchronization_.request_read(); }
+  Future<Status> synchronize();
+  // The same, but it returns false if the watch takes longer than `watch_timeout`.
+  Future<Result<bool>> try_synchronize(Duration watch_timeout);
+  // Returns false after `timeout`.
+  Future<bool> wait_for_revision(Revision revision, Duration timeout);
+  // Requires a synchronization that began after the request that `function` serves had arrived.
+  // Until `function` returns, which a coroutine does at its first suspension, that one stands for
+  // every further synchronization, and for the barrier of every read of a record.
+  template <typename Function>
+  auto run_synchronized(Function&& function) {
+    const bool was_synchronized = std::exchange(is_synchronized_, !first_failure_time_);
+    const absl::Cleanup restore = [&] { is_synchronized_ = was_synchronized; };
+    return std::forward<Function>(function)();
+  }
+  bool is_synchronized() const { return is_synchronized_; }
   // Any key's value as of the watch's position.
   KeyValue get_entry(const std::string& key) const;
   Revision get_entry_revision(const std::string& key) const;
@@ -108,7 +122,6 @@ class MetadataCache {
     std::optional<ReplicaNodeConfiguration> replica_nodes;  // Computed on demand.
   };
 
-  Future<Status> wait_for_store_revision();
   Future<> follow_store();
   Future<Status> load_records();
   Future<Status> apply_next_changes();
@@ -123,11 +136,11 @@ class MetadataCache {
   Records records_;
   Revision revision_ = 0;
   bool is_loaded_ = false;
+  bool is_synchronized_ = false;  // Inside run_synchronized().
   Status watch_error_;
   std::optional<TimePoint> first_failure_time_;
   Condition progress_;
   std::function<void(proto::RevocationRecord)> revocation_observer_;
-  CoalescedRead synchronization_{[this] { return wait_for_store_revision(); }};
   Future<> follow_task_;
 };
 

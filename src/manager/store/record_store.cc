@@ -12,6 +12,7 @@ namespace {
 
 // A direct read does not depend on the watch's lag, but costs etcd and the manager a gRPC call.
 constexpr std::size_t kMaxDirectReadCount = 4;
+constexpr Duration kMaxWatchDelay = std::chrono::milliseconds(50);  // Before direct reads.
 
 Status describe_store_error(const Status& error) {
   if (error.get_code() == ErrorCode::kConflict) {
@@ -22,8 +23,23 @@ Status describe_store_error(const Status& error) {
 
 }  // namespace
 
+Future<Result<bool>> RecordStore::try_synchronize() {
+  if (!cache_.check_freshness().is_ok()) {
+    co_return false;
+  }
+  if (direct_read_count_ >= kMaxDirectReadCount) {
+    const Status status = co_await cache_.synchronize();
+    CO_RETURN_IF_ERROR(status);
+    co_return true;
+  }
+  ++direct_read_count_;
+  const absl::Cleanup end_read = [this] { --direct_read_count_; };
+  co_return co_await cache_.try_synchronize(kMaxWatchDelay);
+}
+
 Future<Result<KeyValue>> RecordStore::read_entry(std::string key) {
-  if (direct_read_count_ >= kMaxDirectReadCount && cache_.check_freshness().is_ok()) {
+  if (cache_.is_synchronized() ||
+      (direct_read_count_ >= kMaxDirectReadCount && cache_.check_freshness().is_ok())) {
     const Status status = co_await cache_.synchronize();
     CO_RETURN_IF_ERROR(status);
     co_return cache_.get_entry(key);
@@ -58,6 +74,13 @@ Future<Result<proto::VolumeRecord>> RecordStore::read_volume(std::uint64_t volum
 
 Future<Result<proto::VolumeView>> RecordStore::read_view(std::uint64_t volume_id,
                                                          std::set<std::string> extra_hosts) {
+  return run_after_barrier([this, volume_id, hosts = std::move(extra_hosts)] {
+    return read_volume_and_hosts(volume_id, hosts);
+  });
+}
+
+Future<Result<proto::VolumeView>> RecordStore::read_volume_and_hosts(
+    std::uint64_t volume_id, std::set<std::string> extra_hosts) {
   Result<proto::VolumeRecord> volume = co_await read_volume(volume_id);
   CO_RETURN_IF_ERROR(volume);
   std::set<std::string> hosts = list_contacted_hosts(*volume);

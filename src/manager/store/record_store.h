@@ -20,6 +20,16 @@ class RecordStore {
   RecordStore(MetadataStore& store, MetadataCache& cache)
       : store_(store), cache_(cache), batcher_(store, cache) {}
 
+  // Calls `function`, which returns a Future of a Result. One barrier serves all reads that it makes
+  // before it first suspends, and they do not suspend it, unless the watch lags.
+  template <typename Function>
+  std::invoke_result_t<Function> run_after_barrier(Function function) {
+    const Result<bool> is_synchronized = co_await try_synchronize();
+    CO_RETURN_IF_ERROR(is_synchronized);
+    auto result = *is_synchronized ? cache_.run_synchronized(function) : function();
+    co_return co_await result;
+  }
+
   // A missing key gives an empty record with revision zero.
   template <typename Record>
   Future<Result<Record>> read_record(std::string key) {
@@ -53,7 +63,10 @@ class RecordStore {
   }
 
  private:
+  Future<Result<bool>> try_synchronize();
   Future<Result<KeyValue>> read_entry(std::string key);
+  Future<Result<proto::VolumeView>> read_volume_and_hosts(std::uint64_t volume_id,
+                                                          std::set<std::string> extra_hosts);
 
   MetadataStore& store_;
   MetadataCache& cache_;

@@ -25,20 +25,18 @@ std::optional<Revision> find_missing_revision(const KeyValueList& changes, Revis
 
 }  // namespace
 
-Future<Status> VerifiedStore::run_barrier() {
-  const Result<Revision> revision = co_await store_.commit_barrier();
-  CO_RETURN_IF_ERROR(revision);
-  committed_revision_ = barrier_revision_ = *revision;
-  co_return Status();
+Future<Result<Revision>> VerifiedStore::commit_barrier() {
+  Result<Revision> revision = co_await barrier_.request_barrier();
+  if (revision.is_ok()) {
+    committed_revision_ = *revision;
+  }
+  co_return std::move(revision);
 }
 
 template <typename T>
-Future<Result<T>> VerifiedStore::read_after_barrier(
+Future<Result<T>> VerifiedStore::read_at_least(
     Future<Result<T>> (MetadataStore::*read)(std::string), Revision T::* read_revision,
-    std::string key) {
-  const Status status = co_await barrier_.request_read();
-  CO_RETURN_IF_ERROR(status);
-  const Revision min_revision = barrier_revision_;
+    std::string key, Revision min_revision) {
   for (int attempt = 1;; ++attempt) {
     Future<Result<T>> reply = (store_.*read)(key);
     Result<T> result = co_await reply;
@@ -54,13 +52,22 @@ Future<Result<T>> VerifiedStore::read_after_barrier(
   }
 }
 
+Future<Result<KeyValue>> VerifiedStore::read_key_at_least(std::string key, Revision min_revision) {
+  return read_at_least(&MetadataStore::read_key, &KeyValue::read_revision, std::move(key),
+                       min_revision);
+}
+
 Future<Result<KeyValue>> VerifiedStore::read_key(std::string key) {
-  return read_after_barrier(&MetadataStore::read_key, &KeyValue::read_revision, std::move(key));
+  const Result<Revision> revision = co_await commit_barrier();
+  CO_RETURN_IF_ERROR(revision);
+  co_return co_await read_key_at_least(std::move(key), *revision);
 }
 
 Future<Result<KeyValueList>> VerifiedStore::read_prefix(std::string prefix) {
-  return read_after_barrier(&MetadataStore::read_prefix, &KeyValueList::revision,
-                            std::move(prefix));
+  const Result<Revision> revision = co_await commit_barrier();
+  CO_RETURN_IF_ERROR(revision);
+  co_return co_await read_at_least(&MetadataStore::read_prefix, &KeyValueList::revision,
+                                   std::move(prefix), *revision);
 }
 
 Future<Result<Revision>> VerifiedStore::commit(Transaction transaction) {
