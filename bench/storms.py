@@ -17,7 +17,7 @@ import signal
 import subprocess
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -31,7 +31,7 @@ CLONE_NEWNET = 0x40000000
 DEVICE_NAME = "delay0"
 OWN_ADDRESS = "10.77.0.1"
 DELAYED_ADDRESS = "10.77.0.2"
-SINGLE_COMMAND_COUNT = 9
+SINGLE_COMMAND_COUNT = 5
 IDLE_SECONDS = 5
 VOLUME_SIZE_BYTES = 128 << 30
 
@@ -53,12 +53,24 @@ def run_delay_proxy(binary_directory: Path, round_trip_ms: float) -> Iterator[No
             proxy.kill()
 
 
-def read_cpu_ms(threads: Iterator[Path]) -> float:
+def read_cpu_ms(threads: Iterable[Path]) -> float:
     total_ns = 0
     for thread in threads:
         with contextlib.suppress(OSError):
             total_ns += int((thread / "schedstat").read_text().split()[0])
     return total_ns / 1e6
+
+
+def find_loop_thread(threads: Path) -> Path:
+    """The threads that it has started inherit its name."""
+    return min((thread for thread in threads.iterdir() if has_name(thread, "shard0")),
+               key=lambda thread: int(thread.name))
+
+
+def has_name(thread: Path, name: str) -> bool:
+    with contextlib.suppress(OSError):
+        return (thread / "comm").read_text().strip() == name
+    return False
 
 
 class Storms:
@@ -77,7 +89,7 @@ class Storms:
             if node.role == "etcd":
                 threads = Path("/proc", (threads / f"{pid}/children").read_text().strip(), "task")
             elif node.role == "manager":
-                counters["manager_thread_ms"] += read_cpu_ms(threads.glob(str(pid)))
+                counters["manager_thread_ms"] += read_cpu_ms([find_loop_thread(threads)])
             counters[f"{node.role}_ms"] += read_cpu_ms(threads.glob("*"))
         return counters
 
@@ -93,12 +105,9 @@ class Storms:
             client_count, "--start-ns", int(start_time * 1e9), standard_input=operations))
 
     def measure_commands(self, name: str, operations: list[Json]) -> None:
-        """Runs the first few operations one after another, and then the others at once."""
-        single = self.call_api(operations[:SINGLE_COMMAND_COUNT], 1)
-        durations = [(item["end_ns"] - item["begin_ns"]) / 1e6 for item in single]
-        figures: Json = {"phase": name, "single_round_trips": round(
-            summarize_values(durations)["p50"] / self.options.round_trip_ms, 1)}
-        operations = operations[SINGLE_COMMAND_COUNT:]
+        """Runs most operations at once, and the last few one after another on open connections."""
+        single_operations = operations[-SINGLE_COMMAND_COUNT:]
+        operations = operations[:-SINGLE_COMMAND_COUNT]
         client_count = min(self.options.clients, len(operations))
         # The clients connect before the measurement.
         start_time = time.time() + 2 + client_count / 100
@@ -109,10 +118,16 @@ class Storms:
             first = self.sample_counters()
             storm = calls.result()
         last = self.sample_counters()
+        raft_entry_count = self.read_raft_index() - raft_index
+        single = self.call_api(single_operations, 1)
+        durations = summarize_values((item["end_ns"] - item["begin_ns"]) / 1e6 for item in single)
         errors = [item["error"] for item in single + storm if item["error"]]
-        figures |= {"seconds": summarize_values(item["end_ns"] / 1e9 - start_time for item in storm),
-                    "raft_entries": round((self.read_raft_index() - raft_index) / len(storm), 2),
-                    "error_count": len(errors), "errors": errors[:1]}
+        figures = {
+            "phase": name,
+            "single_round_trips": round(durations["p50"] / self.options.round_trip_ms, 1),
+            "seconds": summarize_values(item["end_ns"] / 1e9 - start_time for item in storm),
+            "raft_entries": round(raft_entry_count / len(storm), 2),
+            "error_count": len(errors), "errors": errors[:1]}
         figures |= {key: round((last[key] - first[key]) / len(storm), 2) for key in first}
         print(json.dumps(figures), flush=True)
 
@@ -142,7 +157,7 @@ class Storms:
         first_hosts = [layout.get_first_host(index) for index in indexes]
         destinations = [layout.choose_destination(index) for index in indexes]
         self.measure_commands("create", plan("create", first_hosts, size_bytes=VOLUME_SIZE_BYTES))
-        self.measure_commands("attach", plan("attach", first_hosts))
+        self.measure_commands("attach", plan("attach", first_hosts, is_forced=False))
         self.measure_idle_fleet()
         if "forced" in self.options.phases:
             self.measure_commands("forced_attach", plan("attach", destinations))
@@ -155,7 +170,8 @@ class Storms:
             self.machine.run_command("volume", "create", IMAGE_NAME, "--size", "1GiB", "--iops", 500)
             self.machine.run_command("image", "create", IMAGE_NAME, "--from-volume", IMAGE_NAME)
             self.measure_commands("create_clone", plan("create", first_hosts, "c", image=IMAGE_NAME))
-            self.measure_commands("attach_clone", plan("attach", first_hosts, "c"))
+            self.measure_commands("attach_clone", 
+                                  plan("attach", first_hosts, "c", is_forced=False))
         if "rack-loss" in self.options.phases:
             rack = layout.hosts[0].rack
             survivors = [host for host in layout.hosts if host.rack != rack]

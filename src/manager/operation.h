@@ -24,12 +24,20 @@
 
 namespace twinblk {
 
+// Further ones wait in order. Each step of a command then queues behind a bounded amount of work, so
+// an overload delays the commands instead of making the hosts' calls time out.
+inline constexpr std::uint64_t kMaxStormCommandCount = 256;
+// A command that takes longer probably waits for a failed node, and must not stop the others.
+inline constexpr Duration kMaxStormSlotDuration = std::chrono::seconds(3);
+
 // What the commands of one manager share.
 struct AdminServices {
   ManagerContext& context;
   stripe::GroupController& placement;
   std::function<std::int64_t()> get_unix_time_ms;
-  VolumeIdAllocator id_allocator{context.loop, context.records};
+  SharedKeyCommitter shared_keys{context.cache, context.records};
+  VolumeIdAllocator id_allocator{context.loop, shared_keys};
+  Semaphore storm_command_slots{kMaxStormCommandCount};
   PagedSurvey list_survey;
   TaskSet notifications;
   // By the key of each snapshot schedule whose latest run on this manager has failed.
@@ -122,6 +130,14 @@ inline constexpr bool kIsQuery = std::is_same_v<Request, admin::v1::BindCommandR
                                  std::is_same_v<Request, admin::v1::GetUpgradeStatusRequest> ||
                                  std::is_same_v<Request, admin::v1::ListImagesRequest>;
 
+// True for a command that a mass boot, an evacuation or a lost rack issues by the thousand.
+template <typename Request>
+inline constexpr bool kIsStormCommand = std::is_same_v<Request, admin::v1::CreateVolumeRequest> ||
+                                        std::is_same_v<Request, admin::v1::AttachVolumeRequest> ||
+                                        std::is_same_v<Request, admin::v1::DetachVolumeRequest> ||
+                                        std::is_same_v<Request, admin::v1::MigrateVolumeRequest> ||
+                                        std::is_same_v<Request, admin::v1::CommitMigrationRequest>;
+
 template <typename Request, typename Response>
 using Attempt = Future<Result<Response>> (*)(Operation&, const Request&);
 
@@ -162,6 +178,21 @@ Future<Result<Response>> repeat_attempt(Operation& operation, Attempt<Request, R
 }
 
 template <typename Request, typename Response>
+Future<Result<Response>> repeat_attempt_in_slot(Operation& operation,
+                                                Attempt<Request, Response> attempt,
+                                                const Request& request) {
+  std::string first_step =
+      std::exchange(operation.pending_step, "earlier commands occupy the manager");
+  Semaphore::Permit slot = co_await operation.services.storm_command_slots.acquire();
+  operation.pending_step = std::move(first_step);
+  Future<Result<Response>> result = repeat_attempt(operation, attempt, request);
+  Future<> timer = operation.context.loop.sleep_for(kMaxStormSlotDuration);
+  co_await wait_for_any(result, timer);
+  slot = {};
+  co_return co_await result;
+}
+
+template <typename Request, typename Response>
 Future<Result<Response>> run_operation(AdminServices& services, Attempt<Request, Response> attempt,
                                        Request request, Duration timeout) {
   Operation operation(services);
@@ -172,7 +203,9 @@ Future<Result<Response>> run_operation(AdminServices& services, Attempt<Request,
     }
   }
   Future<> timer = services.context.loop.sleep_for(timeout);
-  Future<Result<Response>> result = repeat_attempt(operation, attempt, request);
+  Future<Result<Response>> result = kIsStormCommand<Request>
+                                        ? repeat_attempt_in_slot(operation, attempt, request)
+                                        : repeat_attempt(operation, attempt, request);
   Future<Status> partial_view = operation.wait_for_partial_view();
   co_await wait_for_any(result, timer, partial_view);
   if (!result.is_ready()) {

@@ -42,8 +42,12 @@ Future<> destroy_session_later(EventLoop& loop, std::unique_ptr<LeaseSession> se
 
 }  // namespace
 
-VolumeController::VolumeController(ShardContext& context, proto::VolumeRecord record)
-    : context_(context), metadata_(context, std::move(record), statistics_) {
+VolumeController::VolumeController(ShardContext& context, const proto::VolumeRecord& record,
+                                   bool has_granted_lease)
+    : context_(context), metadata_(context, record, statistics_) {
+  if (has_granted_lease) {
+    accept_granted_lease(record);
+  }
   migration_.emplace(context, *this, statistics_.reads);
   tasks_.add_task(follow_record());
   tasks_.add_task(acquire_lease_when_due());
@@ -92,6 +96,13 @@ Result<proto::AdoptVolumeResponse> VolumeController::describe_export() const {
   response.set_nbd_socket_path(context_.export_factory.get_nbd_socket_path(name));
   response.set_vhost_user_socket_path(context_.export_factory.get_vhost_user_socket_path(name));
   return response;
+}
+
+void VolumeController::accept_granted_lease(const proto::VolumeRecord& record) {
+  granted_lease_epoch_ = record.lease().epoch();
+  proto::VolumeView view;
+  *view.mutable_volume() = record;
+  metadata_.apply_view(view);
 }
 
 void VolumeController::start_session(std::optional<Handover> handover) {
@@ -329,6 +340,11 @@ Future<bool> VolumeController::is_holder_reacquiring() {
 }
 
 Future<Status> VolumeController::acquire_lease() {
+  if (std::exchange(granted_lease_epoch_, std::nullopt) == metadata_.get_record().epoch()) {
+    COUNT_PROBE("host.granted_lease_used");
+    start_session(std::nullopt);
+    co_return Status();
+  }
   const std::uint64_t generation = metadata_.get_local_generation();
   const proto::Lease previous_lease = metadata_.get_record().lease();
   const std::string& previous_holder = previous_lease.host();

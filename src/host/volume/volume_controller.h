@@ -17,7 +17,9 @@ namespace twinblk {
 // copy's log is silent.
 class VolumeController {
  public:
-  VolumeController(ShardContext& context, proto::VolumeRecord record);
+  // With `has_granted_lease`, it begins with accept_granted_lease(record).
+  VolumeController(ShardContext& context, const proto::VolumeRecord& record,
+                   bool has_granted_lease);
   VolumeController(const VolumeController&) = delete;
   VolumeController& operator=(const VolumeController&) = delete;
   ~VolumeController();
@@ -45,6 +47,9 @@ class VolumeController {
   Result<proto::AdoptVolumeResponse> describe_export() const;
 
   LeaseSession* get_session() const { return session_.get(); }
+  // The transaction that produced `record` has given this process the lease. Call it at most once
+  // for each lease, and only if the shard has forgotten no later record.
+  void accept_granted_lease(const proto::VolumeRecord& record);
   // Requires that the record has just granted this process the lease.
   void start_session(std::optional<Handover> handover);
   void stop_session();
@@ -88,6 +93,7 @@ class VolumeController {
   // The managers refuse a takeover while they reach the holder, as when it waits for them.
   TimePoint takeover_refusal_time_;
   std::uint32_t takeover_refusal_count_ = 0;  // Since the holder's last contact.
+  std::optional<std::uint64_t> granted_lease_epoch_;  // Until a session uses it.
   int waiting_request_count_ = 0;
   std::unique_ptr<AttachedVolume> attached_;
   std::unique_ptr<LeaseSession> session_;

@@ -37,6 +37,8 @@ void VolumeRegistry::register_methods(RpcServer& server) {
   };
   const std::vector<std::string> roles{"manager"};
   server.register_method<proto::AdoptVolumeRequest, proto::AdoptVolumeResponse>(roles, handler);
+  server.register_method<proto::PrepareAttachRequest, proto::PrepareAttachResponse>(roles, handler);
+  server.register_method<proto::AdoptLeaseRequest, proto::AdoptVolumeResponse>(roles, handler);
   server.register_method<proto::DestageVolumeRequest, proto::EmptyResponse>(roles, handler);
   server.register_method<proto::ChangeRootRequest, proto::ChangeRootResponse>(roles, handler);
   server.register_method<proto::GetHostReportRequest, proto::HostReport>(roles, handler);
@@ -69,12 +71,15 @@ void VolumeRegistry::keep_cached_blocks() {
   }
 }
 
-VolumeController& VolumeRegistry::apply_record(const proto::VolumeRecord& record) {
+VolumeController& VolumeRegistry::apply_record(const proto::VolumeRecord& record,
+                                               bool has_granted_lease) {
   std::unique_ptr<VolumeController>& controller = controllers_[VolumeId{record.id()}];
-  if (controller) {
-    controller->get_metadata().apply_record(record);
+  if (!controller) {
+    controller = std::make_unique<VolumeController>(context_, record, has_granted_lease);
+  } else if (has_granted_lease) {
+    controller->accept_granted_lease(record);
   } else {
-    controller = std::make_unique<VolumeController>(context_, record);
+    controller->get_metadata().apply_record(record);
   }
   return *controller;
 }
@@ -102,6 +107,7 @@ Future<> VolumeRegistry::sync_continuously() {
     }
     was_reachable = status.is_ok();
     copy_service_.remove_expired_claims();
+    attach_nonces_.remove_expired_nonces();
     remove_unused_controllers();
     const bool has_partners = !context_.transport.directory.get_partners().empty();
     co_await wait_at_most(context_.loop,
@@ -179,6 +185,7 @@ void VolumeRegistry::remove_unused_controllers() {
     if (!entry.second->is_unused() || std::ranges::binary_search(stored, entry.first)) {
       return false;
     }
+    attach_nonces_.remove_nonce(entry.first);
     removed_statistics_.add_statistics(entry.second->get_statistics());
     return true;
   });
@@ -207,30 +214,60 @@ void VolumeRegistry::fill_metrics(HostMetrics& metrics) const {
   }
 }
 
+VolumeRegistry::Reply<proto::PrepareAttachResponse> VolumeRegistry::handle_request(
+    Message<proto::PrepareAttachRequest> request) {
+  Message<proto::PrepareAttachResponse> response;
+  response.body.set_incarnation(context_.identity.incarnation());
+  response.body.set_nonce(attach_nonces_.issue_nonce(VolumeId{request.body.volume_id()}));
+  CHECK(decode_payload(context_.manager.get_journal().encode_position(),
+                       *response.body.mutable_position()));
+  co_return response;
+}
+
+VolumeRegistry::Reply<proto::AdoptVolumeResponse> VolumeRegistry::handle_request(
+    Message<proto::AdoptLeaseRequest> request) {
+  return adopt_view(std::move(*request.body.mutable_view()), std::move(request.payload),
+                    request.body.nonce());
+}
+
 VolumeRegistry::Reply<proto::AdoptVolumeResponse> VolumeRegistry::handle_request(
     Message<proto::AdoptVolumeRequest> request) {
-  const proto::VolumeRecord& record = request.body.view().volume();
+  return adopt_view(std::move(*request.body.mutable_view()), std::move(request.payload),
+                    /*nonce=*/0);
+}
+
+VolumeRegistry::Reply<proto::AdoptVolumeResponse> VolumeRegistry::adopt_view(proto::VolumeView view,
+                                                                             BufferList position,
+                                                                             std::uint64_t nonce) {
+  const proto::VolumeRecord& record = view.volume();
   const ShardOptions& shard = context_.options.shard;
   if (record.id() == 0 || record.shard_key() % shard.shard_count != shard.shard_index) {
     co_return make_error(ErrorCode::kInvalidArgument, "volume_id={} is not on shard_index={}",
                          record.id(), shard.shard_index);
   }
+  bool has_granted_lease = attach_nonces_.consume_nonce(VolumeId{record.id()}, nonce) &&
+                           record.lease().host() == shard.node_name &&
+                           record.lease().incarnation() == context_.identity.incarnation();
   // I21: a manager compares this shard's position with etcd before it answers.
-  if (!context_.manager.get_journal().accept_pushed_view(request.body.view(), request.payload)) {
+  if (!context_.manager.get_journal().accept_pushed_view(view, position)) {
+    has_granted_lease = false;
     proto::GetVolumeRequest read;
     read.set_volume_id(record.id());
-    auto view = co_await context_.manager.call<proto::VolumeView>(read, kSyncInterval);
-    CO_RETURN_IF_ERROR(view);
-    *request.body.mutable_view()->mutable_volume() = view->volume();
-    *request.body.mutable_view()->mutable_nodes() = view->nodes();
+    auto current_view = co_await context_.manager.call<proto::VolumeView>(read, kSyncInterval);
+    CO_RETURN_IF_ERROR(current_view);
+    *view.mutable_volume() = current_view->volume();
+    *view.mutable_nodes() = current_view->nodes();
   }
-  for (const proto::NodeRecord& node : request.body.view().nodes()) {
+  if (has_granted_lease) {
+    context_.transport.rpc_client.get_capabilities().store_capability(view.capability());
+  }
+  for (const proto::NodeRecord& node : view.nodes()) {
     context_.transport.directory.update_host(node);
   }
   sync_requested_.notify_all();
   const bool is_local = record.attachment().host() == shard.node_name;
   const std::uint64_t generation = is_local ? record.attachment().generation() : 0;
-  auto response = co_await apply_record(record).wait_until_adopted(generation);
+  auto response = co_await apply_record(record, has_granted_lease).wait_until_adopted(generation);
   CO_RETURN_IF_ERROR(response);
   co_return Message<proto::AdoptVolumeResponse>{.body = std::move(*response)};
 }

@@ -5,8 +5,10 @@
 
 #include "host/device/cache_device.h"
 #include "host/monitoring/host_metrics.h"
+#include "host/volume/attach_nonces.h"
 #include "host/volume/volume_controller.h"
 #include "metadata/shard_registration.h"
+#include "proto/lease_grant.pb.h"
 #include "proto/root_lease.pb.h"
 #include "rpc/message.h"
 
@@ -37,10 +39,16 @@ class VolumeRegistry {
   proto::SyncHostRequest create_sync_request() const;
   void apply_sync_response(const proto::SyncHostResponse& response);
   void remove_unused_controllers();
-  VolumeController& apply_record(const proto::VolumeRecord& record);
+  VolumeController& apply_record(const proto::VolumeRecord& record, bool has_granted_lease = false);
   VolumeController* find_controller(VolumeId volume_id) const;
   std::vector<VolumeId> list_stored_volumes() const;
 
+  // A nonce of zero is never valid.
+  Reply<proto::AdoptVolumeResponse> adopt_view(proto::VolumeView view, BufferList position,
+                                               std::uint64_t nonce);
+
+  Reply<proto::PrepareAttachResponse> handle_request(Message<proto::PrepareAttachRequest> request);
+  Reply<proto::AdoptVolumeResponse> handle_request(Message<proto::AdoptLeaseRequest> request);
   Reply<proto::AdoptVolumeResponse> handle_request(Message<proto::AdoptVolumeRequest> request);
   Reply<proto::EmptyResponse> handle_request(Message<proto::DestageVolumeRequest> request);
   Reply<proto::ChangeRootResponse> handle_request(Message<proto::ChangeRootRequest> request);
@@ -51,6 +59,7 @@ class VolumeRegistry {
   ShardRegistration& registration_;
   CopyService& copy_service_;
   std::map<VolumeId, std::unique_ptr<VolumeController>> controllers_;
+  AttachNonces attach_nonces_{context_.loop};
   VolumeStatistics removed_statistics_;  // The totals of the controllers that were removed.
   Condition sync_requested_;
   Future<> task_;

@@ -13,6 +13,7 @@
 #include "manager/api/backup_streams.h"
 #include "manager/api/call_table.h"
 #include "manager/api/error_codes.h"
+#include "manager/api/log_flusher.h"
 #include "manager/api/operator_roles.h"
 #include "proto/admin.grpc.pb.h"
 #include "rpc/grpc/grpc_listener.h"
@@ -76,6 +77,7 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
         manager_(manager),
         identity_(std::move(identity)),
         flush_log_(std::move(flush_log)),
+        log_flusher_(loop, [this] { return check_log(); }),
         calls_(std::make_shared<CallTable>(loop)) {}
 
   ~GrpcAdminServer() override {
@@ -101,24 +103,9 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
   }
 
  private:
-  // A call that cannot be audited adds no line, which bounds the backlog. The client repeats it on
-  // another manager.
   Status check_log() const {
     return flush_log_() ? Status()
                         : make_error(ErrorCode::kUnavailable, "the call {}", kAuditFailure);
-  }
-
-  Status write_start_line(const AuditRecord& audit) const {
-    if (audit.is_query()) {
-      return {};
-    }
-    RETURN_IF_ERROR(check_log());
-    audit.log_start();
-    Status status = check_log();
-    if (!status.is_ok()) {
-      audit.log_result(status);
-    }
-    return status;
   }
 
   Status check_access(const Caller& caller) const {
@@ -158,11 +145,32 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
     co_return Status();
   }
 
-  static Future<Status> audit_result(Future<Status> call, AuditRecord audit) {
+  Future<Status> run_after_start_line(const AuditRecord& audit, const CallTable::Operation& call) {
     Status status(ErrorCode::kUnavailable, "cancelled; it may have taken effect");
     const absl::Cleanup log_result = [&] { audit.log_result(status); };
-    status = co_await call;
+    if (!audit.is_query()) {
+      audit.log_start();
+      const Status log_status = co_await log_flusher_.flush_log();
+      if (!log_status.is_ok()) {
+        co_return Status(status = log_status);
+      }
+    }
+    status = co_await call();
     co_return Status(status);  // A move would precede log_result.
+  }
+
+  Future<Status> audit_call(AuditRecord audit, CallTable::Operation call) {
+    // A call adds no line while the log is known to block, which bounds the backlog. The client
+    // repeats it on another manager.
+    if (!audit.is_query() && log_flusher_.has_latest_flush_failed()) {
+      const Status log_status = co_await log_flusher_.flush_log();
+      CO_RETURN_IF_ERROR(log_status);
+    }
+    Status status = co_await run_after_start_line(audit, call);
+    if (audit.has_result_line(status)) {
+      std::ignore = co_await log_flusher_.flush_log();
+    }
+    co_return std::move(status);
   }
 
   // It audits a denial.
@@ -171,6 +179,7 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
     if (!permission.is_ok()) {
       RETURN_IF_ERROR(check_log());
       AuditRecord(caller.identity, caller.address, request).log_result(permission);
+      flush_log_();
     }
     return permission;
   }
@@ -186,11 +195,9 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
     AuditRecord audit(caller.identity, caller.address, *request);
     reactor.start_operation(
         [this, method, context, request, response, caller, audit = std::move(audit)] {
-          if (Status status = write_start_line(audit); !status.is_ok()) {
-            return Future<Status>::make_ready(std::move(status));
-          }
-          return audit_result(
-              run_method(method, context, request, response, caller, audit.is_query()), audit);
+          return audit_call(audit, [=, this, is_query = audit.is_query()] {
+            return run_method(method, context, request, response, caller, is_query);
+          });
         },
         std::move(complete));
   }
@@ -315,6 +322,7 @@ class GrpcAdminServer final : public AdminServer, public api::Admin::CallbackSer
   Manager& manager_;
   PeerIdentity identity_;  // The manager's own.
   LogFlush flush_log_;
+  LogFlusher log_flusher_;
   std::shared_ptr<CallTable> calls_;
   std::unique_ptr<grpc::Server> server_;
   std::unique_ptr<GrpcListener> listener_ = std::make_unique<GrpcListener>();

@@ -46,7 +46,7 @@ AuditRecord::AuditRecord(const PeerIdentity& caller, const std::string& address,
 void AuditRecord::log_start() const { write_line("started"); }
 
 void AuditRecord::log_result(const Status& status) const {
-  if (!is_query_ || status.get_code() == ErrorCode::kPermissionDenied) {
+  if (has_result_line(status)) {
     write_line(status.get_message());
   }
 }
@@ -56,7 +56,6 @@ void AuditRecord::write_line(std::string_view result) const {
   logger->set_level(spdlog::level::info);
   logger->info(R"({}{} result="{}")", kAuditLinePrefix, description_,
                absl::CEscape(std::string(result)));
-  logger->flush();
 }
 
 }  // namespace twinblk

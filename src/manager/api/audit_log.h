@@ -12,14 +12,17 @@ namespace twinblk {
 
 inline constexpr std::string_view kAuditLinePrefix = "audit: ";
 
-// Writes the lines of one operator call to the process's log, whatever its level. Calls that change
-// nothing and reveal no more than a listing are logged only if they are denied.
+// Writes the lines of one operator call to the process's log, whatever its level, without a flush.
+// Calls that change nothing and reveal no more than a listing are logged only if they are denied.
 class AuditRecord {
  public:
   AuditRecord(const PeerIdentity& caller, const std::string& address,
               const google::protobuf::Message& request);
 
   bool is_query() const { return is_query_; }
+  bool has_result_line(const Status& status) const {
+    return !is_query_ || status.get_code() == ErrorCode::kPermissionDenied;
+  }
   void log_start() const;
   void log_result(const Status& status) const;
 

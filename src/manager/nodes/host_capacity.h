@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "manager/store/metadata_cache.h"
+#include "manager/store/shared_key_committer.h"
 
 namespace twinblk {
 
@@ -21,5 +21,14 @@ std::uint64_t sum_attached_paid_iops(const MetadataCache& cache, const std::stri
 // volume: it conflicts with every reservation on that host that the cache does not show yet.
 Result<Transaction> reserve_host_capacity(const MetadataCache& cache, const proto::NodeRecord& host,
                                           const proto::VolumeRecord& volume);
+
+// Commits `transaction`, which stores the volume, if the host can serve its paid rate. The
+// admissions to one host share their commits.
+Future<Result<Revision>> commit_host_admission(SharedKeyCommitter& committer,
+                                               const MetadataCache& cache, proto::NodeRecord host,
+                                               proto::VolumeRecord volume, Transaction transaction);
+
+// For an admission without a check. It makes the concurrent ones repeat theirs.
+void mark_forced_admission(const proto::NodeRecord& host, Transaction& transaction);
 
 }  // namespace twinblk

@@ -40,7 +40,8 @@ bool TransactionMerger::add_transaction(const Transaction& transaction) {
     }
   }
   for (const auto& [key, value] : transaction.mutations) {
-    if (mutations_.contains(key) || comparisons_.contains(key)) {
+    const auto written = mutations_.find(key);
+    if (comparisons_.contains(key) || (written != mutations_.end() && written->second != value)) {
       return false;
     }
   }

@@ -20,8 +20,8 @@ inline constexpr const char* kNodeVersionKey = "node-version";
 // Combines transactions into one whose success equals the success of each.
 class TransactionMerger {
  public:
-  // Returns false, and adds nothing, if `transaction` does not fit, uses a key that an earlier one
-  // writes, or writes a key that an earlier one compares.
+  // Returns false, and adds nothing, if `transaction` does not fit, compares a key that an earlier
+  // one writes, or writes a key that an earlier one compares or gives another value.
   bool add_transaction(const Transaction& transaction);
   Transaction take_transaction();
 

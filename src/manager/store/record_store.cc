@@ -12,7 +12,6 @@ namespace {
 
 // A direct read does not depend on the watch's lag, but costs etcd and the manager a gRPC call.
 constexpr std::size_t kMaxDirectReadCount = 4;
-constexpr Duration kMaxWatchDelay = std::chrono::milliseconds(50);  // Before direct reads.
 
 Status describe_store_error(const Status& error) {
   if (error.get_code() == ErrorCode::kConflict) {

@@ -17,6 +17,9 @@ namespace twinblk {
 // one barrier and come from the cache, and commits are batched.
 class RecordStore {
  public:
+  // After this, a caller does without the watch.
+  static constexpr Duration kMaxWatchDelay = std::chrono::milliseconds(50);
+
   RecordStore(MetadataStore& store, MetadataCache& cache)
       : store_(store), cache_(cache), batcher_(store, cache) {}
 
@@ -30,6 +33,7 @@ class RecordStore {
     co_return co_await result;
   }
 
+  Future<Result<KeyValue>> read_entry(std::string key);
   // A missing key gives an empty record with revision zero.
   template <typename Record>
   Future<Result<Record>> read_record(std::string key) {
@@ -64,7 +68,6 @@ class RecordStore {
 
  private:
   Future<Result<bool>> try_synchronize();
-  Future<Result<KeyValue>> read_entry(std::string key);
   Future<Result<proto::VolumeView>> read_volume_and_hosts(std::uint64_t volume_id,
                                                           std::set<std::string> extra_hosts);
 

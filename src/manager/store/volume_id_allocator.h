@@ -1,9 +1,8 @@
 #pragma once
 
-#include <deque>
 #include <functional>
 
-#include "manager/store/record_store.h"
+#include "manager/store/shared_key_committer.h"
 
 namespace twinblk {
 
@@ -14,25 +13,16 @@ class VolumeIdAllocator {
   // Returns the comparisons and mutations that create the volume with this id.
   using TransactionFactory = std::function<Transaction(std::uint64_t volume_id)>;
 
-  VolumeIdAllocator(EventLoop& loop, RecordStore& records) : loop_(loop), records_(records) {}
+  VolumeIdAllocator(EventLoop& loop, SharedKeyCommitter& committer)
+      : loop_(loop), committer_(committer) {}
 
   // Commits the transaction together with the allocation of its id. The factory is not called after
   // the Future is destroyed. kConflict may be caused by another creation; repeat the command.
   Future<Result<Revision>> commit_creation(TransactionFactory make_transaction);
 
  private:
-  struct Request {
-    TransactionFactory make_transaction;
-    Promise<Result<Revision>> result;
-  };
-
-  Future<> serve_requests();
-  Future<> commit_batch(proto::ClusterRecord cluster);
-
   EventLoop& loop_;
-  RecordStore& records_;
-  std::deque<Request> queue_;  // One for each command in progress.
-  Future<> task_;
+  SharedKeyCommitter& committer_;
 };
 
 }  // namespace twinblk

@@ -5,15 +5,19 @@
 #include <tuple>
 
 #include "base/probe.h"
+#include "manager/control/capability_issuer.h"
 #include "manager/keys/root_keys.h"
 #include "manager/nodes/host_capacity.h"
 #include "manager/status/manager_visibility.h"
+#include "manager/volumes/lease_grant.h"
 #include "manager/volumes/volume_catalog.h"
 #include "manager/volumes/volume_host_call.h"
 #include "manager/volumes/volume_roots.h"
 #include "metadata/lease/lease_transitions.h"
 #include "metadata/lease/migration_transitions.h"
+#include "metadata/lease/root_lease_transitions.h"
 #include "metadata/transfer.h"
+#include "proto/lease_grant.pb.h"
 
 namespace twinblk {
 namespace {
@@ -72,21 +76,16 @@ Future<Status> force_migration(Operation& operation, proto::VolumeView& view) {
   co_return co_await end_migration(operation, view);
 }
 
-// Commits the attachment and tells the previous host. `transaction` may hold further comparisons.
-Future<Status> commit_attachment(Operation& operation, proto::VolumeView& view, std::string host,
-                                 Transaction transaction) {
+Future<Status> commit_detachment(Operation& operation, proto::VolumeView& view) {
   proto::VolumeRecord& volume = *view.mutable_volume();
   const std::string previous_host = volume.attachment().host();
   const proto::Migration migration = volume.migration();
-  set_attachment(volume, host);
+  set_attachment(volume, "");
+  Transaction transaction;
   const Status status = co_await commit_volume(operation, view, std::move(transaction));
   CO_RETURN_IF_ERROR(status);
   notify_migration_peer(operation, view, migration);
-  if (host.empty()) {
-    co_await deliver_change(operation, view, previous_host);
-  } else {
-    operation.services.notifications.add_task(notify_host(operation.context, view, previous_host));
-  }
+  co_await deliver_change(operation, view, previous_host);
   co_return Status();
 }
 
@@ -110,10 +109,12 @@ std::uint32_t choose_shard_key(const MetadataCache& cache, const proto::NodeReco
                                         (volume_id / shard_count % kShardKeyMultipleCount));
 }
 
-// Assigns the shard key of a volume that no host has known.
+// Adds the host to the view, and assigns the shard key of a volume that no host has known.
 Future<Result<proto::NodeRecord>> read_usable_host(Operation& operation, std::string name,
-                                                   proto::VolumeRecord& volume) {
+                                                   proto::VolumeView& view) {
   ManagerContext& context = operation.context;
+  proto::VolumeRecord& volume = *view.mutable_volume();
+  operation.pending_step = fmt::format("host {} has not answered", name);
   Result<proto::NodeRecord> node =
       co_await context.records.read_record<proto::NodeRecord>(make_node_key(name));
   CO_RETURN_IF_ERROR(node);
@@ -129,42 +130,103 @@ Future<Result<proto::NodeRecord>> read_usable_host(Operation& operation, std::st
   if (volume.attachment().generation() == 0 && volume.shard_key() == 0) {
     volume.set_shard_key(choose_shard_key(context.cache, *node, volume.id()));
   }
-  const Endpoint endpoint = get_volume_endpoint(*node, volume);
-  const Result<proto::EmptyResponse> ping = co_await context.ping_shard(endpoint, kPingTimeout);
-  if (!ping.is_ok()) {
-    const std::set<ShardId> shards{{name, get_shard_index(*node, volume)}};
-    const Status visibility = co_await verify_visibility(context, {}, shards);
-    operation.needs_other_manager = !visibility.is_ok();
-    CO_RETURN_IF_ERROR(visibility);
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "host {} is unreachable ({}); start it or choose another host", name,
-                         ping.get_status());
+  if (find_view_node(view, name) == nullptr) {
+    *view.add_nodes() = *node;
   }
   co_return std::move(node);
 }
 
-Future<Status> change_attached_host(Operation& operation, NamedVolume& volume,
-                                    const admin::v1::AttachVolumeRequest& request) {
+// `answer` is the outcome of a call to the volume's shard on `host`.
+Future<Status> check_host_answer(Operation& operation, const proto::NodeRecord& host,
+                                 const proto::VolumeRecord& volume, Status answer) {
+  if (answer.is_ok()) {
+    co_return answer;
+  }
+  const std::set<ShardId> shards{{host.name(), get_shard_index(host, volume)}};
+  const Status visibility = co_await verify_visibility(operation.context, {}, shards);
+  operation.needs_other_manager = !visibility.is_ok();
+  CO_RETURN_IF_ERROR(visibility);
+  co_return make_error(ErrorCode::kFailedPrecondition,
+                       "host {} is unreachable ({}); start it or choose another host", host.name(),
+                       answer);
+}
+
+void add_volume_write(const Operation& operation, const proto::VolumeRecord& volume,
+                      Transaction& transaction) {
+  operation.add_fence_comparison(transaction);
+  add_conditional_write(transaction, make_volume_key(volume.id()), volume);
+}
+
+// The host's capacity does not count, because a failover must not be refused.
+Future<Status> commit_forced_volume(Operation& operation, proto::VolumeView& view,
+                                    const proto::NodeRecord& host) {
+  Transaction transaction{.comparisons = {{make_node_key(host.name()), host.revision()}}};
+  mark_forced_admission(host, transaction);
+  return commit_volume(operation, view, std::move(transaction));
+}
+
+// Commits the attachment and tells the previous host. Returns the nonce of the lease that it has
+// granted, or zero.
+Future<Result<std::uint64_t>> commit_attachment(Operation& operation, proto::VolumeView& view,
+                                                const admin::v1::AttachVolumeRequest& request) {
+  ManagerContext& context = operation.context;
+  proto::VolumeRecord& volume = *view.mutable_volume();
+  const Result<proto::NodeRecord> host = co_await read_usable_host(operation, request.host(), view);
+  CO_RETURN_IF_ERROR(host);
+  const Result<LeaseGrant> grant = co_await prepare_attach(context, *host, volume, kPingTimeout);
+  Status status = co_await check_host_answer(operation, *host, volume, grant.get_status());
+  CO_RETURN_IF_ERROR(status);
+  const std::string previous_host = volume.attachment().host();
+  const proto::Migration migration = volume.migration();
+  set_attachment(volume, host->name());
+  if (grant->nonce != 0) {
+    grant_lease(volume, grant->holder);
+  }
+  Future<Status> commit = request.force() ? commit_forced_volume(operation, view, *host)
+                                          : commit_admitted_volume(operation, view, *host);
+  status = co_await commit;
+  CO_RETURN_IF_ERROR(status);
+  notify_migration_peer(operation, view, migration);
+  operation.services.notifications.add_task(notify_host(context, view, previous_host));
+  co_return grant->nonce;
+}
+
+std::string describe_pending_adoption(const proto::VolumeRecord& volume) {
+  return fmt::format("volume {} is attached to {}, which does not serve it yet", volume.name(),
+                     volume.attachment().host());
+}
+
+// As wait_for_attached_host(). `view` is the result of the transaction that granted the lease.
+Future<Result<proto::AdoptVolumeResponse>> wait_for_lease_holder(Operation& operation,
+                                                                 const proto::VolumeView& view,
+                                                                 std::uint64_t nonce) {
+  const std::string& host = view.volume().attachment().host();
+  operation.pending_step = describe_pending_adoption(view.volume());
+  proto::AdoptLeaseRequest adoption;
+  *adoption.mutable_view() = view;
+  adoption.set_nonce(nonce);
+  CO_RETURN_IF_ERROR(add_capability(operation.context, host, *adoption.mutable_view()));
+  co_return co_await call_volume_host<proto::AdoptVolumeResponse>(operation, view, host,
+                                                                  std::move(adoption));
+}
+
+Status validate_attach(const NamedVolume& volume, const admin::v1::AttachVolumeRequest& request) {
   const proto::VolumeRecord& record = volume.get_record();
   if (is_unverified(record)) {
-    co_return Status(ErrorCode::kRefused, record.refusal());
+    return {ErrorCode::kRefused, record.refusal()};
   }
   if (is_salvage_in_progress(volume.name, record)) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "volume {} is an incomplete copy; repeat the salvage of {} to finish it",
-                         record.name(), volume.name.salvage().source_name());
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume {} is an incomplete copy; repeat the salvage of {} to finish it",
+                      record.name(), volume.name.salvage().source_name());
   }
   if (!record.attachment().host().empty() && !request.force()) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "volume {0} is attached to {1}; run `twinblk volume detach {0}`, or add "
-                         "--force to fence that host",
-                         record.name(), record.attachment().host());
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume {0} is attached to {1}; run `twinblk volume detach {0}`, or add "
+                      "--force to fence that host",
+                      record.name(), record.attachment().host());
   }
-  Result<Transaction> transaction =
-      co_await admit_host(operation, volume.view, request.host(), request.force());
-  CO_RETURN_IF_ERROR(transaction);
-  co_return co_await commit_attachment(operation, volume.view, request.host(),
-                                       *std::move(transaction));
+  return {};
 }
 
 // True if a process that the open fragment needs for every write and lease renewal is gone, or a
@@ -229,29 +291,37 @@ Status check_bound_update(const Operation& operation, const proto::VolumeRecord&
   return {};
 }
 
-Future<Result<Transaction>> admit_host(Operation& operation, proto::VolumeView& view,
-                                       std::string name, bool is_forced) {
-  operation.pending_step = fmt::format("host {} has not answered", name);
-  const Result<proto::NodeRecord> host =
-      co_await read_usable_host(operation, name, *view.mutable_volume());
+Future<Result<proto::NodeRecord>> admit_host(Operation& operation, proto::VolumeView& view,
+                                             std::string name) {
+  Result<proto::NodeRecord> host = co_await read_usable_host(operation, std::move(name), view);
   CO_RETURN_IF_ERROR(host);
-  Result<Transaction> transaction =
-      reserve_host_capacity(operation.context.cache, *host, view.volume());
-  if (is_forced && !transaction.is_ok()) {
-    transaction = Transaction();
+  const Result<proto::EmptyResponse> ping = co_await operation.context.ping_shard(
+      get_volume_endpoint(*host, view.volume()), kPingTimeout);
+  const Status status =
+      co_await check_host_answer(operation, *host, view.volume(), ping.get_status());
+  CO_RETURN_IF_ERROR(status);
+  co_return std::move(host);
+}
+
+Future<Status> commit_admitted_volume(Operation& operation, proto::VolumeView& view,
+                                      proto::NodeRecord host) {
+  Transaction transaction;
+  transaction.comparisons.push_back({make_node_key(host.name()), host.revision()});
+  if (get_max_paid_iops(host) == 0) {
+    co_return co_await commit_volume(operation, view, std::move(transaction));
   }
-  CO_RETURN_IF_ERROR(transaction);
-  if (find_view_node(view, name) == nullptr) {
-    *view.add_nodes() = *host;
-  }
-  transaction->comparisons.push_back({make_node_key(name), host->revision()});
-  co_return std::move(transaction);
+  add_volume_write(operation, view.volume(), transaction);
+  const Result<Revision> revision =
+      co_await commit_host_admission(operation.services.shared_keys, operation.context.cache,
+                                     std::move(host), view.volume(), std::move(transaction));
+  CO_RETURN_IF_ERROR(revision);
+  view.mutable_volume()->set_revision(*revision);
+  co_return Status();
 }
 
 Future<Status> commit_volume(Operation& operation, proto::VolumeView& view,
                              Transaction transaction) {
-  operation.add_fence_comparison(transaction);
-  add_conditional_write(transaction, make_volume_key(view.volume().id()), view.volume());
+  add_volume_write(operation, view.volume(), transaction);
   const Result<Revision> revision =
       co_await operation.context.records.commit(std::move(transaction));
   CO_RETURN_IF_ERROR(revision);
@@ -262,8 +332,7 @@ Future<Status> commit_volume(Operation& operation, proto::VolumeView& view,
 Future<Result<proto::AdoptVolumeResponse>> wait_for_attached_host(Operation& operation,
                                                                   const proto::VolumeView& view) {
   const std::string& host = view.volume().attachment().host();
-  operation.pending_step = fmt::format("volume {} is attached to {}, which does not serve it yet",
-                                       view.volume().name(), host);
+  operation.pending_step = describe_pending_adoption(view.volume());
   proto::AdoptVolumeRequest adoption;
   *adoption.mutable_view() = view;
   return call_volume_host<proto::AdoptVolumeResponse>(operation, view, host, std::move(adoption));
@@ -303,6 +372,7 @@ Future<Result<admin::v1::AttachVolumeResponse>> try_attach_any_volume(
   const Result<bool> needs_change =
       check_attachment(operation, volume->get_record(), request.host());
   CO_RETURN_IF_ERROR(needs_change);
+  Result<std::uint64_t> lease_nonce = std::uint64_t{0};
   if (const proto::Migration& migration = volume->get_record().migration();
       request.force() && request.keep_migration_export() &&
       migration.phase() == proto::Migration::PREPARED &&
@@ -314,8 +384,9 @@ Future<Result<admin::v1::AttachVolumeResponse>> try_attach_any_volume(
     CO_RETURN_IF_ERROR(status);
     status = co_await require_master_key(operation.context, volume->get_record());
     CO_RETURN_IF_ERROR(status);
-    status = co_await change_attached_host(operation, *volume, request);
-    CO_RETURN_IF_ERROR(status);
+    CO_RETURN_IF_ERROR(validate_attach(*volume, request));
+    lease_nonce = co_await commit_attachment(operation, volume->view, request);
+    CO_RETURN_IF_ERROR(lease_nonce);
   } else if (request.force() && is_migration_open(volume->get_record().migration())) {
     const Status status = co_await end_migration(operation, volume->view);
     CO_RETURN_IF_ERROR(status);
@@ -323,7 +394,9 @@ Future<Result<admin::v1::AttachVolumeResponse>> try_attach_any_volume(
   const Status status =
       co_await record_unchanged_attachment(operation.context, volume->get_record().revision());
   CO_RETURN_IF_ERROR(status);
-  const auto adopted = co_await wait_for_attached_host(operation, volume->view);
+  auto adoption = *lease_nonce != 0 ? wait_for_lease_holder(operation, volume->view, *lease_nonce)
+                                    : wait_for_attached_host(operation, volume->view);
+  const auto adopted = co_await adoption;
   CO_RETURN_IF_ERROR(adopted);
   co_return describe_export(request.name(), *adopted);
 }
@@ -336,9 +409,7 @@ Future<Result<admin::v1::Volume>> try_detach_volume(Operation& operation,
   const Result<bool> needs_change = check_attachment(operation, record, "");
   CO_RETURN_IF_ERROR(needs_change);
   if (*needs_change) {
-    Transaction transaction;
-    const Status status =
-        co_await commit_attachment(operation, volume->view, std::string(), std::move(transaction));
+    const Status status = co_await commit_detachment(operation, volume->view);
     CO_RETURN_IF_ERROR(status);
   }
   const Status status = co_await record_unchanged_attachment(operation.context, record.revision());

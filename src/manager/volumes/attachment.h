@@ -17,11 +17,12 @@ Status check_attachment_generation(Operation& operation, const proto::VolumeReco
 Status check_bound_migration(const Operation& operation, const proto::VolumeRecord& volume);
 // Fails if a command has updated the volume or ended its migration since this one was bound.
 Status check_bound_update(const Operation& operation, const proto::VolumeRecord& volume);
-// Checks that host `name` can take the volume, and adds it to the view. The result holds the
-// comparison that keeps the check valid.
-// With `is_forced` the host's capacity does not count, because a failover must not be refused.
-Future<Result<Transaction>> admit_host(Operation& operation, proto::VolumeView& view,
-                                       std::string name, bool is_forced = false);
+// Checks that host `name` can take the volume, and adds it to the view.
+Future<Result<proto::NodeRecord>> admit_host(Operation& operation, proto::VolumeView& view,
+                                             std::string name);
+// As commit_volume(), if the result of admit_host() is still current and has the capacity.
+Future<Status> commit_admitted_volume(Operation& operation, proto::VolumeView& view,
+                                      proto::NodeRecord host);
 // Stores the view's volume if it still has its revision, which it then updates.
 Future<Status> commit_volume(Operation& operation, proto::VolumeView& view,
                              Transaction transaction);

@@ -72,10 +72,10 @@ Future<Status> authorize_destination(Operation& operation, NamedVolume& volume, 
     CO_RETURN_IF_ERROR(check_attachment_generation(operation, volume.get_record()));
     CO_RETURN_IF_ERROR(check_bound_update(operation, volume.get_record()));
   }
-  Result<Transaction> transaction = co_await admit_host(operation, volume.view, host);
-  CO_RETURN_IF_ERROR(transaction);
+  Result<proto::NodeRecord> node = co_await admit_host(operation, volume.view, host);
+  CO_RETURN_IF_ERROR(node);
   prepare_migration(*volume.view.mutable_volume(), host);
-  co_return co_await commit_volume(operation, volume.view, *std::move(transaction));
+  co_return co_await commit_admitted_volume(operation, volume.view, *std::move(node));
 }
 
 Future<Result<proto::AdoptVolumeResponse>> wait_for_destination(Operation& operation,

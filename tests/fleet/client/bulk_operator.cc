@@ -27,7 +27,7 @@ Status call_manager(AdminClient& client, const BulkOperation& operation) {
     api::AttachVolumeRequest request;
     request.set_name(operation.volume);
     request.set_host(operation.host);
-    request.set_force(true);
+    request.set_force(operation.is_forced);
     return client.call<api::AttachVolumeResponse>(request, kCallTimeout).get_status();
   }
   if (operation.type == "migrate") {

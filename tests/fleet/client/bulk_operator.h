@@ -10,12 +10,13 @@
 namespace twinblk {
 
 struct BulkOperation {
-  std::string type;  // "create", "attach" (forcibly), "migrate" or "commit".
+  std::string type;  // "create", "attach", "migrate" or "commit".
   std::string volume;
   std::string host;
   std::string image;
   std::uint64_t size_bytes = 0;
   std::uint64_t paid_iops = 0;
+  bool is_forced = true;
 
   // The outcome.
   std::int64_t begin_ns = 0;
