@@ -26,7 +26,8 @@ class CommandStormTest : public ManagerTest {
     std::vector<Future<Result<api::Volume>>> creations;
     creations.reserve(static_cast<std::size_t>(count));
     for (int index = 0; index < count; ++index) {
-      creations.push_back(get_manager().create_volume(make_creation(get_name(index)), kTestTimeout));
+      creations.push_back(
+          get_manager().create_volume(make_creation(get_name(index)), kTestTimeout));
     }
     ASSERT_EQ(count_results(creations)[ErrorCode::kOk], count);
   }

@@ -39,8 +39,8 @@ struct ManagerContext {
     const CallOptions options{.timeout = timeout};
     BufferList position;
     // I21: a record is always accompanied by the position that it was read at.
-    if (std::is_same_v<Response, proto::AdoptVolumeResponse> &&
-        requires { request.view(); } && store.check_state().is_ok()) {
+    if (std::is_same_v<Response, proto::AdoptVolumeResponse> && requires { request.view(); } &&
+        store.check_state().is_ok()) {
       position = encode_payload(store.sign_read_position());
     }
     Result<Message<Response>> response =

@@ -24,8 +24,8 @@
 
 namespace twinblk {
 
-// Further ones wait in order. Each step of a command then queues behind a bounded amount of work, so
-// an overload delays the commands instead of making the hosts' calls time out.
+// Further ones wait in order. Each step of a command then queues behind a bounded amount of work,
+// so an overload delays the commands instead of making the hosts' calls time out.
 inline constexpr std::uint64_t kMaxStormCommandCount = 256;
 // A command that takes longer probably waits for a failed node, and must not stop the others.
 inline constexpr Duration kMaxStormSlotDuration = std::chrono::seconds(3);

@@ -14,6 +14,8 @@ using namespace std::chrono_literals;
 constexpr std::size_t kSetupConcurrency = 2000;
 constexpr std::size_t kMaxFailureCount = 20;
 
+Duration get_one_way_delay(const FleetOptions& fleet) { return 500ns * fleet.round_trip_us; }
+
 ClusterOptions make_cluster_options(const FleetOptions& fleet) {
   StripeClusterOptions stripes =
       fleet.has_small_destage_bursts
@@ -34,13 +36,14 @@ ClusterOptions make_cluster_options(const FleetOptions& fleet) {
           .storage_rack_count = divide_rounding_up(fleet.storage_count, fleet.rack_storage_count),
           .cache_device = {.is_zero_elided = true},
           .storage_device = {.is_zero_elided = true},
-          .metadata = {.min_latency = 100us,
-                       .max_latency = 300us,
+          .metadata = {.min_latency = 100us + get_one_way_delay(fleet),
+                       .max_latency = 300us + get_one_way_delay(fleet),
                        .read_service_time = 50us,
                        .commit_service_time = 100us,
                        .key_service_time = 15us,
                        .kibibyte_service_time = 10us,
-                       .commit_latency = 2ms,
+                       // A follower forwards it to the leader, which replicates it.
+                       .commit_latency = 2ms + 4 * get_one_way_delay(fleet),
                        .client_cpu_time = 60us},
           .manager_cpu = CpuModel{.event_time = 1us * fleet.manager_event_us,
                                   .is_measured = fleet.is_cpu_measured},
@@ -93,8 +96,8 @@ void Fleet::set_rates_divided(bool is_divided) {
   const std::uint64_t divisor = is_divided ? options_.rate_divisor : 1;
   SimulatedNetworkOptions& network = cluster_.get_fabric().get_options();
   network.link_bytes_per_second = options_.link_bytes_per_second / divisor;
-  network.min_latency = 20us * divisor;
-  network.max_latency = 100us * divisor;
+  network.min_latency = 20us * divisor + get_one_way_delay(options_);
+  network.max_latency = 100us * divisor + get_one_way_delay(options_);
   for (const SimulatedNode* node : cluster_.list_nodes()) {
     const std::uint64_t iops = node->type == NodeType::kHost
                                    ? options_.cache_bytes_per_second / (16 * kKiB)

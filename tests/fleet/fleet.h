@@ -40,6 +40,7 @@ struct FleetOptions {
   std::uint64_t storage_iops = 100'000;  // Operations of up to 16 KiB.
   std::uint64_t rate_divisor =
       1;  // Divides these rates, and multiplies the latencies, while data moves.
+  std::uint64_t round_trip_us = 0;     // Added to that of the network and of etcd.
   std::uint64_t manager_event_us = 5;  // CpuModel::event_time.
   bool is_cpu_measured = false;        // See CpuModel.
   // Spares minutes of real time by letting etcd and the managers serve the initial attaches at no

@@ -47,6 +47,7 @@ void add_fleet_options(CLI::App& app, FleetOptions& options) {
   add_size("--cache-rate", options.cache_bytes_per_second, "Bytes per second of a cache device");
   add_count("--storage-iops", options.storage_iops, "Of each storage device, at up to 16 KiB");
   add_count("--rate-divisor", options.rate_divisor, "Divides the link and device rates");
+  add_count("--round-trip-us", options.round_trip_us, "Added to that of the network and of etcd");
   add_count("--manager-event-us", options.manager_event_us, "CPU time of each event");
   app.add_flag("!--model-setup", options.is_setup_free,
                "Model the control plane while the fleet is set up");

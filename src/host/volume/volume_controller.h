@@ -92,7 +92,7 @@ class VolumeController {
   TimePoint outdated_fragment_time_ = TimePoint::max();
   // The managers refuse a takeover while they reach the holder, as when it waits for them.
   TimePoint takeover_refusal_time_;
-  std::uint32_t takeover_refusal_count_ = 0;  // Since the holder's last contact.
+  std::uint32_t takeover_refusal_count_ = 0;          // Since the holder's last contact.
   std::optional<std::uint64_t> granted_lease_epoch_;  // Until a session uses it.
   int waiting_request_count_ = 0;
   std::unique_ptr<AttachedVolume> attached_;

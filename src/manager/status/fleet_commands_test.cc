@@ -90,6 +90,8 @@ TEST_F(FleetCommandsTest, StorageNodeCanBeSwitchedOffAfterRemoval) {
   restart_manager();
   ASSERT_TRUE(run_command(&Manager::remove_node, "storage0").is_ok());
   storage_nodes[0].reset();
+  // The members confirm the groups' last versions. No replacement begins this early.
+  simulator.run_for(std::chrono::seconds(1));
   EXPECT_THAT(get_status().problems(), ::testing::IsEmpty());
 }
 

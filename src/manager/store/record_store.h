@@ -23,8 +23,8 @@ class RecordStore {
   RecordStore(MetadataStore& store, MetadataCache& cache)
       : store_(store), cache_(cache), batcher_(store, cache) {}
 
-  // Calls `function`, which returns a Future of a Result. One barrier serves all reads that it makes
-  // before it first suspends, and they do not suspend it, unless the watch lags.
+  // Calls `function`, which returns a Future of a Result. One barrier serves all reads that it
+  // makes before it first suspends, and they do not suspend it, unless the watch lags.
   template <typename Function>
   std::invoke_result_t<Function> run_after_barrier(Function function) {
     const Result<bool> is_synchronized = co_await try_synchronize();

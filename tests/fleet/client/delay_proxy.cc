@@ -63,7 +63,8 @@ Status run_delay_proxy(const std::string& device_name, Duration delay) {
     }
     const Duration wait =
         packets.empty() ? delay : std::max<Duration>(packets.front().due_time - Clock::now(), {});
-    const timespec timeout{wait / std::chrono::seconds(1), (wait % std::chrono::seconds(1)).count()};
+    const timespec timeout{wait / std::chrono::seconds(1),
+                           (wait % std::chrono::seconds(1)).count()};
     pollfd readable{device.get(), POLLIN, 0};
     ::ppoll(&readable, 1, &timeout, nullptr);
   }

@@ -13,7 +13,8 @@
 namespace twinblk {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BulkOperation, type, volume, host, image,
-                                                size_bytes, paid_iops, is_forced, begin_ns, end_ns, error)
+                                                size_bytes, paid_iops, is_forced, begin_ns, end_ns,
+                                                error)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HistoryFile, volume, host, clock)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GuestPlan, header, socket_pattern, history_path, writer_name,
                                    size_bytes, iops, should_scan, start_ns, end_ns, deadline_ns)

@@ -293,7 +293,9 @@ class MissedDropTest : public SealedTailTest {
         get_status(run_operation(cluster->call_manager(&Manager::drain_node, drain, kTimeout))));
     write_tail_to_owner_only();
     set_device_latency(*owner, 1s);
+    simulator->run_for(20ms);  // Until the owner has synced the tail.
     ASSERT_OK(run_operation(attach_volume(*holder)));
+    ASSERT_TRUE(has_single_copy_tail(read_record().fragments(0)));
     cluster->get_metadata_server().set_available(false);
     ASSERT_OK(run_operation(get_guest(*holder).write_blocks({2, 2048}, 4)));
     const proto::Fragment open = *find_open_fragment(read_record());

@@ -60,8 +60,8 @@ TEST_F(CommandTimeoutTest, DriveCommandWaitsForTheMetadataReplicas) {
   request.set_node_name(drive.node_name());
   request.set_drive_id(drive.id());
   request.set_action(api::UpdateDriveRequest::DRAIN);
-  ASSERT_EQ(run_operation(start_command(&Manager::update_drive, request)).get_status().get_code(),
-            ErrorCode::kTimeout);
+  ASSERT_OK(
+      get_status(run_operation(cluster->call_manager(&Manager::update_drive, request, kTimeout))));
 
   crash_storage_nodes();
   request.set_action(api::UpdateDriveRequest::UNDRAIN);

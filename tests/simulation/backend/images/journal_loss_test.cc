@@ -186,7 +186,9 @@ TEST_P(RefusedWitnessTest, HostWithAnUnreadableDeviceDoesNotCountAsEmpty) {
 // The witness has no commit mark, so nothing shows its role during the refusal.
 TEST_F(JournalLossTest, LiftedVolumeDoesNotWaitForADrainedWitness) {
   start_cluster();
+  // It has left a commit mark, on a host that may become the witness.
   apply_command(&Manager::detach_volume, "source");
+  apply_command(&Manager::delete_volume, "source");
   take_backup();
   const std::uint64_t volume_id = create_volume("idle");
   attach_volume("idle", "host1");
