@@ -87,7 +87,8 @@ class Machine:
     def get_log_path(self, node: Node) -> Path:
         return self.root / "logs" / f"{node.name}.log"
 
-    def start_nodes(self) -> None:
+    def start_nodes(self, are_detached: bool = False) -> None:
+        """Linux divides the CPUs among sessions, and a detached node has its own."""
         # Huge pages would multiply the memory of these small processes.
         environment = os.environ | {"MALLOC_CONF": "thp:never"}
         for node in self.nodes:
@@ -96,7 +97,8 @@ class Machine:
                     process = subprocess.Popen(
                         [self.binary_directory / "twinblk", node.role, "--config",
                          self.config_directory / f"{node.name}.toml"],
-                        stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=environment)
+                        stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=environment,
+                        start_new_session=are_detached)
                 (self.root / "logs" / f"{node.name}.pid").write_text(str(process.pid))
 
     def signal_nodes(self, nodes: list[Node], signal_number: int) -> None:

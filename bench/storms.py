@@ -37,8 +37,8 @@ VOLUME_SIZE_BYTES = 128 << 30
 
 
 @contextlib.contextmanager
-def run_delay_proxy(binary_directory: Path, round_trip_ms: float) -> Iterator[None]:
-    """Moves this process into a new network namespace."""
+def run_delay_proxy(binary_directory: Path, round_trip_ms: float) -> Iterator[int]:
+    """Moves this process into a new network namespace. Yields the proxy's process id."""
     if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) != 0:
         raise OSError(ctypes.get_errno(), "a network namespace needs root")
     for command in ("link set lo up", f"tuntap add dev {DEVICE_NAME} mode tun",
@@ -46,9 +46,10 @@ def run_delay_proxy(binary_directory: Path, round_trip_ms: float) -> Iterator[No
                     f"link set {DEVICE_NAME} mtu 60000 txqueuelen 30000 up"):
         subprocess.run(["ip", *command.split()], check=True)
     with subprocess.Popen([binary_directory / "fleet_client", "delay", "--device", DEVICE_NAME,
-                           "--delay-us", str(round(round_trip_ms * 500))]) as proxy:
+                           "--delay-us", str(round(round_trip_ms * 500))],
+                          start_new_session=True) as proxy:
         try:
-            yield
+            yield proxy.pid
         finally:
             proxy.kill()
 
@@ -74,8 +75,9 @@ def has_name(thread: Path, name: str) -> bool:
 
 
 class Storms:
-    def __init__(self, machine: Machine, options: argparse.Namespace) -> None:
+    def __init__(self, machine: Machine, proxy_pid: int, options: argparse.Namespace) -> None:
         self.machine = machine
+        self.proxy_pid = proxy_pid
         self.layout = machine.layout
         self.options = options
 
@@ -83,6 +85,7 @@ class Storms:
         """Each counter is the sum over the processes of its role."""
         counters = dict.fromkeys(("manager_thread_ms", "manager_ms", "etcd_ms", "host_ms",
                                   "storage_ms"), 0.0)
+        counters["proxy_ms"] = read_cpu_ms([Path(f"/proc/{self.proxy_pid}")])
         for node in self.machine.nodes:
             pid = self.machine.find_pid(node)
             threads = Path(f"/proc/{pid}/task")
@@ -137,7 +140,7 @@ class Storms:
         last, seconds = self.sample_counters(), time.monotonic() - start_time
         figures: Json = {"phase": "idle"}
         for key in first:
-            node_count = len(self.layout.select_nodes(key.partition("_")[0]))
+            node_count = len(self.layout.select_nodes(key.partition("_")[0])) or 1
             figures[key.replace("_ms", "_percent")] = round(
                 (last[key] - first[key]) / node_count / seconds / 10, 2)
         for command in (["status"], ["volume", "list"]):
@@ -204,16 +207,16 @@ def main() -> None:
     racks, control = [DELAYED_ADDRESS] * options.racks, [DELAYED_ADDRESS] * 3
     layout = Layout(racks, racks, control, control, options.hosts_per_rack,
                     options.storage_nodes_per_rack, options.volumes, reserved_rack_count=0)
-    with (run_delay_proxy(options.binaries, options.round_trip_ms),
+    with (run_delay_proxy(options.binaries, options.round_trip_ms) as proxy_pid,
           tempfile.TemporaryDirectory(dir=options.directory) as directory):
         root = Path(directory)
         write_deployment(options.binaries, root / "fleet", layout)
         machine = Machine(root / "fleet", DELAYED_ADDRESS, root, options.binaries)
         machine.write_configs(root / "data")
         try:
-            machine.start_nodes()
+            machine.start_nodes(are_detached=True)
             wait_for_backend(machine)
-            Storms(machine, options).run_phases()
+            Storms(machine, proxy_pid, options).run_phases()
         finally:
             machine.signal_nodes(machine.nodes, signal.SIGKILL)
 

@@ -186,18 +186,19 @@ TEST_P(RefusedWitnessTest, HostWithAnUnreadableDeviceDoesNotCountAsEmpty) {
 // The witness has no commit mark, so nothing shows its role during the refusal.
 TEST_F(JournalLossTest, LiftedVolumeDoesNotWaitForADrainedWitness) {
   start_cluster();
-  // It has left a commit mark, on a host that may become the witness.
-  apply_command(&Manager::detach_volume, "source");
-  apply_command(&Manager::delete_volume, "source");
-  take_backup();
-  const std::uint64_t volume_id = create_volume("idle");
-  attach_volume("idle", "host1");
+  std::uint64_t volume_id = apply_command(&Manager::show_volume, "source").id();
   const auto find_witness = [&] {
     const auto record = parse_record<proto::VolumeRecord>(
         cluster->get_metadata_server().read_key(make_volume_key(volume_id)));
     const proto::Fragment* open = find_open_fragment(*record);
     return open != nullptr ? get_witness_host(*open) : std::string();
   };
+  // That host has a commit mark of the source, so it becomes the owner and not the witness.
+  const std::string source_witness = find_witness();
+  apply_command(&Manager::detach_volume, "source");
+  take_backup();
+  volume_id = create_volume("idle");
+  attach_volume("idle", source_witness);
   const std::string witness = find_witness();
   ASSERT_NO_FATAL_FAILURE(refuse_volumes());
   ASSERT_OK(
