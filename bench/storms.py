@@ -25,33 +25,37 @@ from fleet import write_deployment
 from fleet_layout import Layout, Node, format_volume_name
 from fleet_machine import Json, Machine
 from fleet_report import summarize_values
-from fleet_scenarios import IMAGE_NAME, PAID_IOPS, sleep_until, time_command, wait_for_backend
+from fleet_scenarios import IMAGE_NAME, sleep_until, time_command, wait_for_backend
 
 CLONE_NEWNET = 0x40000000
 DEVICE_NAME = "delay0"
 OWN_ADDRESS = "10.77.0.1"
 DELAYED_ADDRESS = "10.77.0.2"
+PROXY_COUNT = 4  # Each also does the kernel's work for the packets that it delivers.
 SINGLE_COMMAND_COUNT = 5
 IDLE_SECONDS = 5
+PAID_IOPS = 100  # A host then admits 600 volumes.
 VOLUME_SIZE_BYTES = 128 << 30
 
 
 @contextlib.contextmanager
-def run_delay_proxy(binary_directory: Path, round_trip_ms: float) -> Iterator[int]:
-    """Moves this process into a new network namespace. Yields the proxy's process id."""
+def run_delay_proxy(binary_directory: Path, round_trip_ms: float) -> Iterator[list[int]]:
+    """Moves this process into a new network namespace. Yields the proxies' process ids."""
     if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) != 0:
         raise OSError(ctypes.get_errno(), "a network namespace needs root")
-    for command in ("link set lo up", f"tuntap add dev {DEVICE_NAME} mode tun",
+    for command in ("link set lo up", f"tuntap add dev {DEVICE_NAME} mode tun multi_queue",
                     f"address add {OWN_ADDRESS} peer {DELAYED_ADDRESS} dev {DEVICE_NAME}",
                     f"link set {DEVICE_NAME} mtu 60000 txqueuelen 30000 up"):
         subprocess.run(["ip", *command.split()], check=True)
-    with subprocess.Popen([binary_directory / "fleet_client", "delay", "--device", DEVICE_NAME,
-                           "--delay-us", str(round(round_trip_ms * 500))],
-                          start_new_session=True) as proxy:
-        try:
-            yield proxy.pid
-        finally:
-            proxy.kill()
+    with contextlib.ExitStack() as stack:
+        pids = []
+        for _ in range(PROXY_COUNT):
+            proxy = stack.enter_context(subprocess.Popen(
+                [binary_directory / "fleet_client", "delay", "--device", DEVICE_NAME, "--delay-us",
+                 str(round(round_trip_ms * 500))], start_new_session=True))
+            stack.callback(proxy.kill)
+            pids.append(proxy.pid)
+        yield pids
 
 
 def read_cpu_ms(threads: Iterable[Path]) -> float:
@@ -75,9 +79,10 @@ def has_name(thread: Path, name: str) -> bool:
 
 
 class Storms:
-    def __init__(self, machine: Machine, proxy_pid: int, options: argparse.Namespace) -> None:
+    def __init__(self, machine: Machine, proxy_pids: list[int],
+                 options: argparse.Namespace) -> None:
         self.machine = machine
-        self.proxy_pid = proxy_pid
+        self.proxy_pids = proxy_pids
         self.layout = machine.layout
         self.options = options
 
@@ -85,7 +90,7 @@ class Storms:
         """Each counter is the sum over the processes of its role."""
         counters = dict.fromkeys(("manager_thread_ms", "manager_ms", "etcd_ms", "host_ms",
                                   "storage_ms"), 0.0)
-        counters["proxy_ms"] = read_cpu_ms([Path(f"/proc/{self.proxy_pid}")])
+        counters["proxy_ms"] = read_cpu_ms(Path(f"/proc/{pid}") for pid in self.proxy_pids)
         for node in self.machine.nodes:
             pid = self.machine.find_pid(node)
             threads = Path(f"/proc/{pid}/task")
@@ -170,11 +175,12 @@ class Storms:
             self.measure_commands("commit_migration", plan("commit", destinations))
             first_hosts, destinations = destinations, first_hosts
         if "clone" in self.options.phases:
-            self.machine.run_command("volume", "create", IMAGE_NAME, "--size", "1GiB", "--iops", 500)
-            self.machine.run_command("image", "create", IMAGE_NAME, "--from-volume", IMAGE_NAME)
-            self.measure_commands("create_clone", plan("create", first_hosts, "c", image=IMAGE_NAME))
-            self.measure_commands("attach_clone", 
-                                  plan("attach", first_hosts, "c", is_forced=False))
+            run_command = self.machine.run_command
+            run_command("volume", "create", IMAGE_NAME, "--size", "1GiB", "--iops", PAID_IOPS)
+            run_command("image", "create", IMAGE_NAME, "--from-volume", IMAGE_NAME)
+            self.measure_commands("create_clone",
+                                  plan("create", first_hosts, "c", image=IMAGE_NAME))
+            self.measure_commands("attach_clone", plan("attach", first_hosts, "c", is_forced=False))
         if "rack-loss" in self.options.phases:
             rack = layout.hosts[0].rack
             survivors = [host for host in layout.hosts if host.rack != rack]
@@ -207,7 +213,7 @@ def main() -> None:
     racks, control = [DELAYED_ADDRESS] * options.racks, [DELAYED_ADDRESS] * 3
     layout = Layout(racks, racks, control, control, options.hosts_per_rack,
                     options.storage_nodes_per_rack, options.volumes, reserved_rack_count=0)
-    with (run_delay_proxy(options.binaries, options.round_trip_ms) as proxy_pid,
+    with (run_delay_proxy(options.binaries, options.round_trip_ms) as proxy_pids,
           tempfile.TemporaryDirectory(dir=options.directory) as directory):
         root = Path(directory)
         write_deployment(options.binaries, root / "fleet", layout)
@@ -216,7 +222,7 @@ def main() -> None:
         try:
             machine.start_nodes(are_detached=True)
             wait_for_backend(machine)
-            Storms(machine, proxy_pid, options).run_phases()
+            Storms(machine, proxy_pids, options).run_phases()
         finally:
             machine.signal_nodes(machine.nodes, signal.SIGKILL)
 

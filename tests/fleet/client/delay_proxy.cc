@@ -38,7 +38,7 @@ Status run_delay_proxy(const std::string& device_name, Duration delay) {
   const FileDescriptor device(::open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC));
   ifreq request{};
   device_name.copy(request.ifr_name, IFNAMSIZ - 1);
-  request.ifr_flags = IFF_TUN | IFF_NO_PI;
+  request.ifr_flags = IFF_TUN | IFF_NO_PI | IFF_MULTI_QUEUE;
   if (!device.is_valid() || ::ioctl(device.get(), TUNSETIFF, &request) != 0) {
     return make_system_error(ErrorCode::kUnavailable, "open", device_name);
   }
