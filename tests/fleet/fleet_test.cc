@@ -91,8 +91,9 @@ TEST_F(FleetTest, RestartCompletesAlthoughTheManagersAreOverloaded) {
   options.volume_count = 1400;
   options.manager_event_us = 2500;
   EXPECT_THAT(run_scenario("restart"), Each(HasSubstr("max_serving_s")));
+  // This seed only just reaches the target; see journal/decisions/command-latency.md.
   expect_at_most("max_serving_s", fleet->get_figures().at("restart.max_serving_s"), 60,
-                 ExpectedFailure{.regression_limit = 90});
+                 ExpectedFailure{.regression_limit = 75, .is_deterministic = false});
 }
 
 // Several hosts fail together, and most targets of re-mirroring are also its sources.
