@@ -6,6 +6,7 @@
 #include "base/types.h"
 #include "io/loop/event_loop.h"
 #include "manager/restore/replica_quorum.h"
+#include "manager/status/shard_summaries.h"
 #include "manager/store/guarded_store.h"
 #include "manager/store/metadata_cache.h"
 #include "manager/store/record_store.h"
@@ -72,6 +73,7 @@ struct ManagerContext {
   MetadataCache cache;
   RecordStore records;
   ReplicaQuorum replicas{*this};
+  ShardSummaries shard_summaries{loop};
   VolumeRoots* volume_roots = nullptr;  // Null on the chunk backend.
   Converter* converter = nullptr;
   MasterKeys* master_keys = nullptr;  // See ManagerOptions::master_key_source.

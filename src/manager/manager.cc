@@ -32,6 +32,7 @@
 #include "manager/status/busiest_volumes.h"
 #include "manager/status/cluster_status.h"
 #include "manager/status/manager_visibility.h"
+#include "manager/status/survey_plan.h"
 #include "manager/transfers/transfer_commands.h"
 #include "manager/upgrade/stop_check.h"
 #include "manager/upgrade/upgrade_commands.h"
@@ -104,6 +105,7 @@ class ActiveManager final : public Manager {
     control_service_.register_methods(*rpc_server_);
     restorer_.register_methods(*rpc_server_);
     register_visibility_method(context_, *rpc_server_);
+    register_summary_method(context_, *rpc_server_);
     register_key_state_method(context_, *rpc_server_);
     rpc_server_->report_certificate_lifetime(network);
     rpc_server_->start(std::move(listener));

@@ -12,6 +12,7 @@
 #include "metadata/lease/lease_transitions.h"
 #include "metadata/lease/root_lease_transitions.h"
 #include "metadata/lease/witness_host.h"
+#include "metadata/shard_summary.h"
 #include "rpc/rpc_server.h"
 #include "rpc/server_probe.h"
 
@@ -29,6 +30,10 @@ VolumeRegistry::VolumeRegistry(ShardContext& context, CacheDevice& device,
       device_(device),
       registration_(registration),
       copy_service_(context.transport.local_service),
+      poller_(context.loop, context.manager,
+              {std::bind_front(&VolumeRegistry::create_sync_request, this),
+               std::bind_front(&VolumeRegistry::apply_sync_response, this),
+               std::bind_front(&VolumeRegistry::create_summary, this)}),
       task_(sync_continuously()) {}
 
 void VolumeRegistry::register_methods(RpcServer& server) {
@@ -60,7 +65,9 @@ void VolumeRegistry::release_lease_below(VolumeId volume_id, Epoch epoch) {
 }
 
 Future<> VolumeRegistry::seal_open_fragments() {
-  return seal_fragments_before_stop(context_, controllers_, [this] { return sync_records(); });
+  return seal_fragments_before_stop(context_, controllers_, [this] {
+    return poller_.sync_records(/*needs_comparison=*/true, kSyncInterval);
+  });
 }
 
 void VolumeRegistry::keep_cached_blocks() {
@@ -89,19 +96,20 @@ std::vector<VolumeId> VolumeRegistry::list_stored_volumes() const {
   return log.is_ok() ? (*log)->list_volumes() : std::vector<VolumeId>();
 }
 
-Future<Status> VolumeRegistry::sync_records() {
-  const proto::SyncHostRequest request = create_sync_request();
-  const auto response =
-      co_await context_.manager.call<proto::SyncHostResponse>(request, kSyncInterval);
-  CO_RETURN_IF_ERROR(response);
-  apply_sync_response(*response);
-  co_return Status();
+bool VolumeRegistry::has_volume_without_role() const {
+  return std::ranges::any_of(controllers_, [this](const auto& entry) {
+    return !list_contacted_hosts(entry.second->get_metadata().get_record())
+                .contains(context_.identity.host());
+  });
 }
 
 Future<> VolumeRegistry::sync_continuously() {
   bool was_reachable = true;
   while (true) {
-    const Status status = co_await sync_records();
+    const bool needs_comparison =
+        has_volume_without_role() ||
+        context_.transport.directory.is_draining(context_.identity.host());
+    const Status status = co_await poller_.sync_records(needs_comparison, kSyncInterval);
     if (!status.is_ok() && was_reachable) {
       spdlog::warn("no manager answers; attached volumes keep serving: {}", status);
     }
@@ -298,8 +306,20 @@ VolumeRegistry::Reply<proto::ChangeRootResponse> VolumeRegistry::handle_request(
 
 VolumeRegistry::Reply<proto::HostReport> VolumeRegistry::handle_request(
     Message<proto::GetHostReportRequest> request) {
-  Message<proto::HostReport> response;
-  proto::HostReport& report = response.body;
+  co_return Message<proto::HostReport>{.body = create_report(VolumeId{request.body.volume_id()})};
+}
+
+std::optional<proto::ShardSummary> VolumeRegistry::create_summary() const {
+  std::optional<proto::ShardSummary> summary = summarize_host_report(create_report(VolumeId{0}));
+  if (const auto lifetime = context_.transport.rpc_client.get_network().get_certificate_lifetime();
+      summary && lifetime) {
+    summary->set_certificate_lifetime_s(*lifetime / std::chrono::seconds(1));
+  }
+  return summary;
+}
+
+proto::HostReport VolumeRegistry::create_report(VolumeId selected_id) const {
+  proto::HostReport report;
   report.set_incarnation(context_.identity.incarnation());
   report.set_replaces_draining_witnesses(true);
   if (const Status status = copy_service_.get_health_status(); !status.is_ok()) {
@@ -310,7 +330,7 @@ VolumeRegistry::Reply<proto::HostReport> VolumeRegistry::handle_request(
     report.set_log_cost_bytes((*log)->get_total_cost_bytes());
     for (const VolumeId volume_id : (*log)->list_volumes()) {
       if (const std::uint64_t cost_bytes = (*log)->get_cost_bytes(volume_id);
-          cost_bytes > 0 && request.body.volume_id() == 0) {
+          cost_bytes > 0 && selected_id == VolumeId{0}) {
         (*report.mutable_log_bytes())[to_integer(volume_id)] = cost_bytes;
       }
     }
@@ -328,7 +348,6 @@ VolumeRegistry::Reply<proto::HostReport> VolumeRegistry::handle_request(
     report.set_journal_error(std::string(status.get_message()));
   }
   report.set_cache_index_bytes(device_.get_read_cache().get_index_size_bytes());
-  const VolumeId selected_id{request.body.volume_id()};
   for (const auto& [volume_id, controller] : controllers_) {
     if (controller->is_active() && (selected_id == VolumeId{0} || selected_id == volume_id)) {
       *report.add_volumes() = controller->create_report();
@@ -337,7 +356,7 @@ VolumeRegistry::Reply<proto::HostReport> VolumeRegistry::handle_request(
       report.set_unstored_usage_count(report.unstored_usage_count() + 1);
     }
   }
-  co_return response;
+  return report;
 }
 
 }  // namespace twinblk

@@ -6,6 +6,7 @@
 #include "host/device/cache_device.h"
 #include "host/monitoring/host_metrics.h"
 #include "host/volume/attach_nonces.h"
+#include "host/volume/manager_poller.h"
 #include "host/volume/volume_controller.h"
 #include "metadata/shard_registration.h"
 #include "proto/lease_grant.pb.h"
@@ -35,9 +36,12 @@ class VolumeRegistry {
   using Reply = Future<Result<Message<Response>>>;
 
   Future<> sync_continuously();
-  Future<Status> sync_records();
+  bool has_volume_without_role() const;
   proto::SyncHostRequest create_sync_request() const;
   void apply_sync_response(const proto::SyncHostResponse& response);
+  // Zero selects every volume.
+  proto::HostReport create_report(VolumeId selected_id) const;
+  std::optional<proto::ShardSummary> create_summary() const;
   void remove_unused_controllers();
   VolumeController& apply_record(const proto::VolumeRecord& record, bool has_granted_lease = false);
   VolumeController* find_controller(VolumeId volume_id) const;
@@ -61,6 +65,7 @@ class VolumeRegistry {
   std::map<VolumeId, std::unique_ptr<VolumeController>> controllers_;
   AttachNonces attach_nonces_{context_.loop};
   VolumeStatistics removed_statistics_;  // The totals of the controllers that were removed.
+  ManagerPoller poller_;
   Condition sync_requested_;
   Future<> task_;
 };

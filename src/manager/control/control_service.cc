@@ -40,6 +40,7 @@ using Method = Future<Result<Response>> (ControlService::*)(const PeerIdentity&,
 // cache reflects any later change.
 template <typename Request>
 constexpr bool kIsServedFromCache = std::is_same_v<Request, proto::SyncHostRequest> ||
+                                    std::is_same_v<Request, proto::PollHostRequest> ||
                                     std::is_same_v<Request, proto::GetNodeRequest> ||
                                     std::is_same_v<Request, proto::GetClusterVersionRequest> ||
                                     std::is_same_v<Request, proto::FindDeletedVolumesRequest> ||
@@ -87,8 +88,23 @@ bool is_revision_new(const Map& known_revisions, const Key& key, Revision revisi
   return entry == known_revisions.end() || entry->second < revision;
 }
 
-proto::SyncHostResponse make_sync_response(MetadataCache& cache, const proto::NodeRecord& host,
-                                           const proto::SyncHostRequest& request) {
+Result<const proto::NodeRecord*> find_syncing_host(const MetadataCache& cache,
+                                                   const proto::SyncHostRequest& request) {
+  RETURN_IF_ERROR(cache.check_freshness());
+  const proto::NodeRecord* host = cache.find_node(request.name());
+  if (host == nullptr || request.shard_index() >= static_cast<std::uint32_t>(host->shards_size())) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the manager knows no registration of host={} shard_index={}", request.name(),
+                      request.shard_index());
+  }
+  return host;
+}
+
+Result<proto::SyncHostResponse> make_sync_response(MetadataCache& cache,
+                                                   const proto::SyncHostRequest& request) {
+  const Result<const proto::NodeRecord*> found_host = find_syncing_host(cache, request);
+  RETURN_IF_ERROR(found_host);
+  const proto::NodeRecord& host = **found_host;
   const auto& known_revisions = request.known_volume_revisions();
   std::set<std::uint64_t> volume_ids;
   for (const auto& entry : known_revisions) {
@@ -167,6 +183,7 @@ void ControlService::register_methods(RpcServer& server) {
   add_method({"host", "storage"}, &ControlService::get_node);
   add_method({"host", "storage"}, &ControlService::get_cluster_version);
   add_method({"host"}, &ControlService::sync_host);
+  add_method({"host"}, &ControlService::poll_host);
   add_method({"storage"}, &ControlService::announce_stop);
   add_method({"host", "storage"}, &ControlService::find_deleted_volumes);
   add_method({"storage"}, &ControlService::confirm_deletions);
@@ -236,8 +253,8 @@ Future<Result<proto::EmptyResponse>> ControlService::announce_stop(
   co_return proto::EmptyResponse();
 }
 
-Future<Result<proto::SyncHostResponse>> ControlService::sync_host(const PeerIdentity& peer,
-                                                                  proto::SyncHostRequest request) {
+Future<Status> ControlService::accept_sync_request(const PeerIdentity& peer,
+                                                   const proto::SyncHostRequest& request) {
   CO_RETURN_IF_ERROR(validate_caller(peer, request.name()));
   registry_.get_process_detector().record_request(peer.name, request.incarnation());
   if (request.is_stopping()) {
@@ -245,15 +262,37 @@ Future<Result<proto::SyncHostResponse>> ControlService::sync_host(const PeerIden
         co_await register_planned_stop(context_, request.name(), request.incarnation());
     CO_RETURN_IF_ERROR(status);
   }
-  CO_RETURN_IF_ERROR(context_.cache.check_freshness());
-  const proto::NodeRecord* host = context_.cache.find_node(request.name());
-  if (host == nullptr || request.shard_index() >= static_cast<std::uint32_t>(host->shards_size())) {
-    co_return make_error(ErrorCode::kUnavailable,
-                         "the manager knows no registration of host={} shard_index={}",
-                         request.name(), request.shard_index());
-  }
+  CO_RETURN_IF_ERROR(find_syncing_host(context_.cache, request));
   registry_.record_high_water_mark(request);
-  co_return make_sync_response(context_.cache, *host, request);
+  co_return Status();
+}
+
+Future<Result<proto::SyncHostResponse>> ControlService::sync_host(const PeerIdentity& peer,
+                                                                  proto::SyncHostRequest request) {
+  const Status status = co_await accept_sync_request(peer, request);
+  CO_RETURN_IF_ERROR(status);
+  co_return make_sync_response(context_.cache, request);
+}
+
+Future<Result<proto::PollHostResponse>> ControlService::poll_host(const PeerIdentity& peer,
+                                                                  proto::PollHostRequest request) {
+  const Status status = co_await accept_sync_request(peer, request.sync());
+  CO_RETURN_IF_ERROR(status);
+  MetadataCache& cache = context_.cache;
+  proto::PollHostResponse response;
+  response.set_revision(cache.get_revision());
+  if (request.synced_revision() != 0) {
+    response.set_has_changes(cache.get_host_change_revision(peer.name) > request.synced_revision());
+  } else {
+    Result<proto::SyncHostResponse> sync = make_sync_response(cache, request.sync());
+    CO_RETURN_IF_ERROR(sync);
+    *response.mutable_sync() = *std::move(sync);
+  }
+  if (cache.get_nodes().size() >= ShardSummaries::kMinNodeCount) {
+    context_.shard_summaries.record_poll(request);
+    *response.mutable_summary_request_time() = context_.shard_summaries.get_request_time();
+  }
+  co_return std::move(response);
 }
 
 Future<Result<proto::FindDeletedVolumesResponse>> ControlService::find_deleted_volumes(

@@ -5,6 +5,7 @@
 #include "manager/nodes/node_registry.h"
 #include "proto/control.pb.h"
 #include "proto/conversion.pb.h"
+#include "proto/host_poll.pb.h"
 #include "proto/node_events.pb.h"
 #include "proto/snapshot_records.pb.h"
 #include "proto/volume_claims.pb.h"
@@ -30,6 +31,10 @@ class ControlService {
       const PeerIdentity& peer, proto::GetClusterVersionRequest request);
   Future<Result<proto::EmptyResponse>> announce_stop(const PeerIdentity& peer,
                                                      proto::AnnounceStopRequest request);
+  Future<Status> accept_sync_request(const PeerIdentity& peer,
+                                     const proto::SyncHostRequest& request);
+  Future<Result<proto::PollHostResponse>> poll_host(const PeerIdentity& peer,
+                                                    proto::PollHostRequest request);
   Future<Result<proto::SyncHostResponse>> sync_host(const PeerIdentity& peer,
                                                     proto::SyncHostRequest request);
   Future<Result<proto::FindDeletedVolumesResponse>> find_deleted_volumes(

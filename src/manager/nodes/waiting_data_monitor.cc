@@ -63,9 +63,10 @@ void WaitingDataMonitor::record_log_sizes(const std::string& host, const proto::
 
 Future<> WaitingDataMonitor::survey_hosts() {
   std::set<ShardId> shards;
-  for (const auto& [volume_id, volume] : context_.cache.get_volumes()) {
-    if (!volume.fragments().empty()) {
-      shards.merge(list_volume_shards(context_.cache, volume));
+  for (const auto& [name, node] : context_.cache.get_nodes()) {
+    const bool has_volumes = !context_.cache.get_host_volume_ids(name).empty();
+    for (int index = 0; has_volumes && index < node.shards_size(); ++index) {
+      shards.insert({name, static_cast<std::uint32_t>(index)});
     }
   }
   FleetSurvey survey = co_await survey_shards(context_, std::move(shards), /*volume_id=*/0);

@@ -28,17 +28,17 @@ Future<> query_node(ManagerContext& context, Semaphore& call_limit, Endpoint end
 
 }  // namespace
 
-Future<std::vector<std::string>> list_expiring_certificates(ManagerContext& context) {
+Future<std::vector<std::string>> list_expiring_certificates(
+    ManagerContext& context, std::map<std::string, seconds> lifetimes) {
   std::vector<std::string> descriptions;
   if (!context.network.get_certificate_lifetime()) {
     co_return descriptions;
   }
   Future<MemberCertificates> members = context.store.list_member_certificates();
-  std::map<std::string, seconds> lifetimes;
   Semaphore call_limit(kMaxConcurrentCallCount);
   std::vector<Future<>> queries;
   for (const auto& [name, node] : context.cache.get_nodes()) {
-    if (!node.is_removed()) {
+    if (!node.is_removed() && !lifetimes.contains(name)) {
       queries.push_back(
           query_node(context, call_limit, {name, node.shards(0).address()}, lifetimes));
     }

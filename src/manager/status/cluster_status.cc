@@ -15,6 +15,7 @@
 #include "manager/status/fleet_survey.h"
 #include "manager/status/link_diagnosis.h"
 #include "manager/status/manager_visibility.h"
+#include "manager/status/survey_plan.h"
 #include "manager/status/volume_health.h"
 #include "manager/upgrade/node_versions.h"
 #include "metadata/lease/root_lease_transitions.h"
@@ -148,13 +149,15 @@ std::set<ShardId> list_silent_storage_shards(const MetadataCache& cache,
 
 // The shards whose silence would make the health critical.
 std::set<ShardId> list_critical_shards(const MetadataCache& cache, const FleetSurvey& survey,
-                                       const RedundancyReport& backend) {
+                                       const SurveyPlan& plan, const RedundancyReport& backend) {
   std::set<ShardId> shards;
   if (std::ranges::all_of(survey, [](const auto& entry) { return entry.second.is_ok(); })) {
     return shards;
   }
   for (const auto& [volume_id, volume] : cache.get_volumes()) {
-    shards.merge(list_decisive_shards(cache, survey, volume));
+    if (!plan.healthy_volume_ids.contains(volume_id)) {
+      shards.merge(list_decisive_shards(cache, survey, volume));
+    }
   }
   if (backend.level == RedundancyLevel::kCritical) {
     shards.merge(list_silent_storage_shards(cache, survey));
@@ -175,9 +178,12 @@ std::string describe_subject(const MetadataCache& cache, const proto::VolumeReco
   return "deleted image or volume " + volume.name();
 }
 
-void add_volumes(const MetadataCache& cache, const FleetSurvey& survey, const Status& visibility,
-                 admin::v1::ClusterStatus& status, std::vector<Problem>& problems) {
+void add_volumes(const MetadataCache& cache, const FleetSurvey& survey, const SurveyPlan& plan,
+                 const Status& visibility, admin::v1::ClusterStatus& status,
+                 std::vector<Problem>& problems) {
   status.set_volume_count(cache.get_names().size());
+  status.set_used_bytes(plan.used_bytes);
+  status.set_dirty_bytes(plan.dirty_bytes);
   std::uint64_t unserved_write_iops = 0;
   std::set<std::string> oversubscribed_hosts;
   int guest_warning_count = 0;
@@ -186,10 +192,13 @@ void add_volumes(const MetadataCache& cache, const FleetSurvey& survey, const St
       status.set_attached_volume_count(status.attached_volume_count() + 1);
       status.set_attached_paid_iops(status.attached_paid_iops() + volume.paid_iops());
     }
-    const VolumeHealth health = assess_volume(cache, survey, volume, visibility);
     if (volume.deletion_phase() == proto::VolumeRecord::NOT_DELETED) {
       status.set_provisioned_bytes(status.provisioned_bytes() + volume.size_bytes());
     }
+    if (plan.healthy_volume_ids.contains(volume_id)) {
+      continue;
+    }
+    const VolumeHealth health = assess_volume(cache, survey, volume, visibility);
     const proto::UsageRecord& usage =
         health.holder_report.has_usage() ? health.holder_report.usage() : volume.usage();
     status.set_used_bytes(status.used_bytes() + usage.used_bytes());
@@ -325,27 +334,30 @@ Future<Result<admin::v1::ClusterStatus>> collect_cluster_status(AdminServices& s
   Future<std::vector<Status>> member_check = context.store.list_member_errors();
   const Status store_status =
       co_await limit_duration(context.loop, kStoreTimeout, context.cache.synchronize());
-  Future<std::vector<std::string>> certificate_check = list_expiring_certificates(context);
   Future<std::vector<std::string>> replica_check =
       store_status.is_ok() ? context.replicas.list_lagging_replicas()
                            : Future<std::vector<std::string>>::make_ready();
   Future<MasterKeyReport> key_check = check_master_keys(context);
   Future<NodeVersions> version_check = collect_node_versions(context, /*asks_every_node=*/false);
   Future<RedundancyReport> backend_check = services.placement.check_redundancy();
+  SurveyPlan plan = co_await plan_survey(context, list_fleet_shards(cache));
+  Future<std::vector<std::string>> certificate_check =
+      list_expiring_certificates(context, std::move(plan.certificate_lifetimes));
   std::set<ShardId> unanswered_shards;
   Future<FleetSurvey> survey_call =
-      survey_shards(context, list_fleet_shards(cache), 0, &unanswered_shards);
+      survey_shards(context, std::move(plan.asked_shards), 0, &unanswered_shards);
   // The other managers' probes take a timeout too, so they overlap the survey's.
   Future<> probe_delay = context.loop.sleep_for(kProbeDelay);
   co_await wait_for_any(survey_call, probe_delay);
   Future<Status> reachability_check = verify_visibility(context, {}, unanswered_shards);
-  const FleetSurvey survey = co_await survey_call;
+  FleetSurvey survey = co_await survey_call;
+  survey.merge(plan.summarized_shards);
   Future<std::vector<std::string>> link_check =
       diagnose_storage_links(context, survey, services.placement.get_table());
   const RedundancyReport backend = co_await backend_check;
   const std::vector<std::string> link_faults = co_await link_check;
   Status visibility =
-      co_await verify_visibility(context, list_critical_shards(cache, survey, backend));
+      co_await verify_visibility(context, list_critical_shards(cache, survey, plan, backend));
   if (visibility.is_ok() && !unanswered_shards.empty()) {
     visibility = co_await reachability_check;
   }
@@ -410,7 +422,7 @@ Future<Result<admin::v1::ClusterStatus>> collect_cluster_status(AdminServices& s
   if (!visibility.is_ok()) {
     problems.push_back({.description = std::string(visibility.get_message()), .is_cause = true});
   }
-  add_volumes(cache, survey, visibility, status, problems);
+  add_volumes(cache, survey, plan, visibility, status, problems);
   set_health(status, std::move(problems));
   co_return std::move(status);
 }

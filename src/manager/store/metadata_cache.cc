@@ -9,6 +9,7 @@
 #include "base/probe.h"
 #include "manager/store/record_validation.h"
 #include "metadata/lease/lease_transitions.h"
+#include "metadata/lease/witness_host.h"
 #include "metadata/revocations.h"
 
 namespace twinblk {
@@ -128,7 +129,7 @@ Future<Status> MetadataCache::load_records() {
   CO_RETURN_IF_ERROR(status);
   records_ = {};
   records_.entries = store_.get_replica();
-  revision_ = store_.get_history().revision;
+  revision_ = records_.fleet_change_revision = store_.get_history().revision;
   if (get_entry_revision(kRevocationsKey) == 0) {
     apply_entry({.key = kRevocationsKey});
   }
@@ -187,6 +188,9 @@ void MetadataCache::apply_entry(const KeyValue& entry) {
   } else if (entry.key == kTermsKey) {
     records_.work_sets.clear();
   }
+  if (entry.key == kTermsKey || entry.key.starts_with(kNodeKeyPrefix)) {
+    records_.fleet_change_revision = std::max(records_.fleet_change_revision, entry.revision);
+  }
   if (status.is_ok()) {
     records_.unreadable_keys.erase(entry.key);
   } else if (records_.unreadable_keys.insert_or_assign(entry.key, status).second) {
@@ -213,6 +217,7 @@ Status MetadataCache::apply_volume(const KeyValue& entry) {
     if (entry.value && previous->revision() >= entry.revision) {
       return {};
     }
+    record_host_changes(*previous, entry.revision);
     for (const std::string& host : list_volume_hosts(*previous)) {
       records_.volume_ids_by_host[host].erase(volume_id);
     }
@@ -227,6 +232,7 @@ Status MetadataCache::apply_volume(const KeyValue& entry) {
   }
   Result<proto::VolumeRecord> volume = parse_record<proto::VolumeRecord>(entry);
   if (volume.is_ok() && entry.value) {
+    record_host_changes(*volume, entry.revision);
     for (const std::string& host : list_volume_hosts(*volume)) {
       records_.volume_ids_by_host[host].insert(volume_id);
     }
@@ -239,6 +245,20 @@ Status MetadataCache::apply_volume(const KeyValue& entry) {
     }
   }
   return volume.get_status();
+}
+
+void MetadataCache::record_host_changes(const proto::VolumeRecord& volume, Revision revision) {
+  if (revision > records_.fleet_change_revision) {
+    for (const std::string& host : list_contacted_hosts(volume)) {
+      Revision& change_revision = records_.host_change_revisions[host];
+      change_revision = std::max(change_revision, revision);
+    }
+  }
+}
+
+Revision MetadataCache::get_host_change_revision(const std::string& host) const {
+  const Revision* revision = find_value(records_.host_change_revisions, host);
+  return std::max(records_.fleet_change_revision, revision != nullptr ? *revision : 0);
 }
 
 const MetadataCache::WorkSet& MetadataCache::get_work_set(VolumePredicate needs_work) {

@@ -83,6 +83,9 @@ class MetadataCache {
   }
   // The volumes that name `host` as attachment, lease holder or copy.
   const std::set<std::uint64_t>& get_host_volume_ids(const std::string& host) const;
+  // No record that a SyncHostResponse for `host` may have has changed after this revision, except
+  // those of volumes in which the host has no role (list_contacted_hosts()).
+  Revision get_host_change_revision(const std::string& host) const;
   const std::vector<std::string>& select_partners(const proto::NodeRecord& host) {
     return records_.partner_selector.select_partners(host.name(), host.rack());
   }
@@ -115,6 +118,8 @@ class MetadataCache {
     std::map<std::string, proto::NodeRecord> nodes;
     std::map<std::string, proto::HighWaterMarkRecord> marks;  // By key.
     std::map<std::string, std::set<std::uint64_t>> volume_ids_by_host;
+    absl::flat_hash_map<std::string, Revision> host_change_revisions;
+    Revision fleet_change_revision = 0;  // Of the load, a term or a node's record.
     std::map<std::string, Status> unreadable_keys;
     ImageTable images;
     std::deque<std::uint64_t> removed_ids;  // Of the latest volumes and images, oldest first.
@@ -127,6 +132,7 @@ class MetadataCache {
   Future<Status> apply_next_changes();
   void apply_entry(const KeyValue& entry);
   Status apply_volume(const KeyValue& entry);
+  void record_host_changes(const proto::VolumeRecord& volume, Revision revision);
   Status apply_image(const KeyValue& entry);
   void record_removal(std::uint64_t id);
   Status apply_node(const KeyValue& entry);

@@ -158,7 +158,12 @@ void RootMaintenance::start_recoding_tasks() {
   const TimePoint now = context_.loop.get_time();
   std::vector<std::uint64_t> unheld_ids;
   std::vector<std::uint64_t> logged_ids;
-  for (const auto& [volume_id, record] : context_.cache.get_volumes()) {
+  // Nearly every volume would be in a work set, so each call continues a scan instead.
+  constexpr int kMaxScannedCount = 4096;
+  const auto& volumes = context_.cache.get_volumes();
+  auto entry = volumes.lower_bound(next_recoding_id_);
+  for (int count = 0; count < kMaxScannedCount && entry != volumes.end(); ++count, ++entry) {
+    const auto& [volume_id, record] = *entry;
     if (record.lease().host().empty()) {
       if (next_recoding_times_[volume_id] <= now) {
         unheld_ids.push_back(volume_id);
@@ -167,6 +172,7 @@ void RootMaintenance::start_recoding_tasks() {
       logged_ids.push_back(volume_id);
     }
   }
+  next_recoding_id_ = entry != volumes.end() ? entry->first : 0;
   start_tasks(recodings_, &RootMaintenance::grant_recoding_lease, std::move(unheld_ids));
   start_tasks(recoding_holder_checks_, &RootMaintenance::check_recoding_holder,
               std::move(logged_ids));

@@ -47,6 +47,7 @@ class RootMaintenance {
   Tasks recodings_;
   Tasks recoding_holder_checks_;
   Tasks tombstones_;
+  std::uint64_t next_recoding_id_ = 0;  // Where the scan continues.
   // By volume id.
   std::map<std::uint64_t, TimePoint> next_recoding_times_;
   std::map<std::uint64_t, TimePoint> next_holder_check_times_;

@@ -10,6 +10,7 @@
 #include "metadata/lease/legacy_refusal.h"
 #include "metadata/record_keys.h"
 #include "metadata/replica/replica_slices.h"
+#include "proto/host_poll.pb.h"
 #include "proto/stripe_placement.pb.h"
 
 namespace twinblk {
@@ -49,6 +50,9 @@ void add_deletions(proto::JournalUpdate& update, const Ids& volume_ids, Revision
 
 proto::JournalUpdate list_response_entries(const google::protobuf::MessageLite& body,
                                            const proto::MetadataPosition& position) {
+  if (const auto* poll = dynamic_cast<const proto::PollHostResponse*>(&body)) {
+    return list_response_entries(poll->sync(), position);
+  }
   const Revision latest_revision = position.latest_revision();
   proto::JournalUpdate update;
   if (const auto* view = dynamic_cast<const proto::VolumeView*>(&body)) {

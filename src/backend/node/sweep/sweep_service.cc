@@ -32,6 +32,10 @@ constexpr Duration kRootPageDelay = milliseconds(100);
 constexpr Duration kUrgentRootPageDelay = milliseconds(5);
 constexpr Duration kCheckpointDelay = milliseconds(20);
 constexpr Duration kLiveStripeDelay = microseconds(4);
+// A holder deletes its own garbage, so a later checkpoint of a swept epoch excludes only the units
+// whose deletion this server has missed. Such sweeps take this much longer to reach every volume.
+constexpr int kRoutineSweepSlowdown = 100;
+constexpr Duration kMaxRoutineSweepInterval = std::chrono::days(30);
 constexpr Duration kUnitDelay = microseconds(10);
 constexpr Duration kStepTimeout = seconds(5);
 constexpr Duration kCheckpointTimeout = seconds(60);
@@ -77,6 +81,7 @@ class SweepService final : public ExclusionChecker {
     StripeId swept_checkpoint_id;
     Watermark swept_watermark;
     std::uint64_t swept_digest = 0;
+    TimePoint routine_sweep_time;  // Before it, only the checkpoint of a new epoch is loaded.
   };
 
   // A stripe whose evidence is unreachable has no entry.
@@ -326,6 +331,10 @@ class SweepService final : public ExclusionChecker {
 
   Future<> apply_checkpoint(VolumeId volume_id, Volume& volume) {
     const bool is_swept = volume.swept_checkpoint_id == volume.checkpoint_id;
+    if (!is_swept && volume.checkpoint_id.epoch == volume.swept_checkpoint_id.epoch &&
+        context_.loop.get_time() < volume.routine_sweep_time) {
+      co_return;
+    }
     // A fenced writer or a repair may have stored excluded units since the sweep.
     const Watermark watermark = is_swept ? volume.swept_watermark : Watermark{kTombstoneEpoch};
     const std::uint64_t digest = co_await compute_digest(volume_id, watermark);
@@ -338,12 +347,17 @@ class SweepService final : public ExclusionChecker {
       co_return;
     }
     const Result<std::uint64_t> kept_digest = co_await sweep_units(**evidence);
+    const Duration delay = kLiveStripeDelay * std::ssize((*evidence)->live_stripes);
     if (kept_digest.is_ok() && (*evidence)->watermark) {
+      volume.routine_sweep_time =
+          context_.loop.get_time() +
+          std::min((kCheckpointDelay + delay) * kRoutineSweepSlowdown * std::ssize(volumes_),
+                   kMaxRoutineSweepInterval);
       volume.swept_checkpoint_id = (*evidence)->checkpoint_id;
       volume.swept_watermark = *(*evidence)->watermark;
       volume.swept_digest = *kept_digest;
     }
-    co_await context_.loop.sleep_for(kLiveStripeDelay * std::ssize((*evidence)->live_stripes));
+    co_await context_.loop.sleep_for(delay);
   }
 
   Future<Result<proto::Root>> read_root(VolumeId volume_id, GroupId group_id) {

@@ -32,7 +32,7 @@ class FakeRootReader final : public RootReader {
     ++load_count;
     CO_RETURN_IF_ERROR(error);
     DeletionEvidence evidence{kVolumeId, false, Watermark{Epoch{2}, WriterId{7}, 10}};
-    evidence.live_stripes.push_back(kLiveId);
+    evidence.live_stripes.assign(live_stripe_count, kLiveId);
     co_return evidence;
   }
   Future<Result<std::set<StripeId>>> list_needed_stripes(proto::Root /*root*/) override {
@@ -42,6 +42,7 @@ class FakeRootReader final : public RootReader {
     co_return ids;
   }
 
+  std::size_t live_stripe_count = 1;
   int load_count = 0;
   Status error;
 };
@@ -56,8 +57,8 @@ class SweepTest : public ::testing::Test, protected RootCluster {
   }
 
   void commit_root() { root_ = *simulator.run_until_ready(writer_->commit_root(root_)); }
-  void anchor_checkpoint() {
-    encode_stripe_id(make_id(2, 7, 10), *root_.mutable_anchored_checkpoint()->mutable_id());
+  void anchor_checkpoint(StripeId id = make_id(2, 7, 10)) {
+    encode_stripe_id(id, *root_.mutable_anchored_checkpoint()->mutable_id());
     commit_root();
   }
   void store_units(const std::vector<StripeId>& ids) {
@@ -106,6 +107,24 @@ TEST_F(SweepTest, DeletesLateUnitOfFencedWriter) {
   store_units({kLiveId});
   anchor_checkpoint();
   EXPECT_THAT(list_units_after_sweep(), ElementsAre(kLiveId));
+  store_units({garbage_id_});
+  EXPECT_THAT(list_units_after_sweep(), ElementsAre(kLiveId));
+}
+
+TEST_F(SweepTest, LargeVolumeIsSweptAfterANewEpochAndOtherwiseRarely) {
+  reader_->live_stripe_count = 500'000;
+  store_units({kLiveId});
+  anchor_checkpoint();
+  EXPECT_THAT(list_units_after_sweep(), ElementsAre(kLiveId));
+  anchor_checkpoint(make_id(2, 7, 20));
+  store_units({garbage_id_});
+  EXPECT_THAT(list_units_after_sweep(), ElementsAre(kLiveId, garbage_id_));
+  EXPECT_EQ(reader_->load_count, 1);
+  simulator.run_for(seconds(200));
+  EXPECT_THAT(list_units_after_sweep(), ElementsAre(kLiveId));
+  EXPECT_EQ(reader_->load_count, 2);
+
+  anchor_checkpoint(make_id(3, 1, 1));
   store_units({garbage_id_});
   EXPECT_THAT(list_units_after_sweep(), ElementsAre(kLiveId));
 }
