@@ -25,8 +25,8 @@ stripes of an interval are ignored, so this changes nothing for volumes below ab
 
 **The throttle.** Above its limit destage used to get half of what collection freed, and below it everything, so it alternated. It now gets what remains below the limit, or that half if it is more.
 
-**A detach** keeps the garbage, and the volume's record says so. Otherwise B8 would be weaker, since nothing collects a volume without a holder: the managers grant it a root lease once the allowances
-fall. That needs a finalized upgrade. No rule of commits, fences or deletion changed, so no model was checked again.
+**A detach** still collects down to 10%. Commit 98acf307 kept the garbage, and the managers granted a lease for it once the allowances fell. That
+[weakened a promise](../bugs/retained-garbage-fills-cluster.md), and was removed. No rule of commits, fences or deletion changed, so no model was checked again.
 
 ## Device costs
 

@@ -32,9 +32,8 @@ struct RootState {
   std::uint32_t key_id = 0;                 // Of new writes.
   bool is_space_exhausted = false;          // See StorePolicy::is_exhausted.
   Status map_status;  // kRefused while the map cannot be loaded. Reads fail, and commits wait.
-  std::uint64_t size_bytes = 0;       // As in proto::Root.
-  bool has_lost_blocks = false;       // See proto::Root.
-  bool has_retained_garbage = false;  // See VolumeUsage.
+  std::uint64_t size_bytes = 0;  // As in proto::Root.
+  bool has_lost_blocks = false;  // See proto::Root.
 };
 
 struct ChangedRoot {
@@ -82,7 +81,7 @@ class CommittingVolume : public BackendVolume {
   // States that `version` is stored with the volume's trim point, which allows deletions (B7).
   virtual void record_anchor(RootVersion version) = 0;
   // See StripeVolume. The caller keeps recording anchors.
-  virtual Future<Status> collect_before_release(bool may_retain_garbage) = 0;
+  virtual Future<Status> collect_before_release() = 0;
 };
 
 // A host's only view of the storage nodes.

@@ -153,10 +153,9 @@ class ThreadedCommittingVolume final : public ThreadedVolume<CommittingVolume> {
     get_channel().post([version, slot = get_slot()] { (*slot)->record_anchor(version); });
   }
 
-  Future<Status> collect_before_release(bool may_retain_garbage) override {
-    return get_channel().call<Status>([slot = get_slot(), may_retain_garbage] {
-      return (*slot)->collect_before_release(may_retain_garbage);
-    });
+  Future<Status> collect_before_release() override {
+    return get_channel().call<Status>(
+        [slot = get_slot()] { return (*slot)->collect_before_release(); });
   }
 
  private:

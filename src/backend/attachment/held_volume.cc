@@ -140,9 +140,7 @@ class HeldVolume final : public CommittingVolume {
     co_return volume_->get_plaintext_bytes();
   }
   void record_anchor(RootVersion version) override { volume_->record_anchor(version); }
-  Future<Status> collect_before_release(bool may_retain_garbage) override {
-    return volume_->collect_before_release(may_retain_garbage);
-  }
+  Future<Status> collect_before_release() override { return volume_->collect_before_release(); }
   void set_rate(const VolumeRate& rate) override {
     store_->set_rate(rate);
     rate_ = rate;
@@ -197,7 +195,6 @@ class HeldVolume final : public CommittingVolume {
     state.is_space_exhausted = clients_.groups.get_space().is_exhausted;
     if (const VolumeUsage usage = volume_->get_usage(); usage.is_known) {
       state.live_bytes = usage.live_bytes;
-      state.has_retained_garbage = usage.has_retained_garbage;
     }
     const proto::Root& root = volume_->get_root();
     state.key_id = root.key_id();

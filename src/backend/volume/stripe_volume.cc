@@ -154,9 +154,7 @@ class OpenStripeVolume final : public StripeVolume {
     }
   }
 
-  Future<Status> collect_before_release(bool may_retain_garbage) override {
-    return scheduler_.collect_before_release(may_retain_garbage);
-  }
+  Future<Status> collect_before_release() override { return scheduler_.collect_before_release(); }
 
   VolumeUsage get_usage() const override {
     const StripeTable::Totals& totals = context_.stripes.get_totals();
@@ -165,8 +163,7 @@ class OpenStripeVolume final : public StripeVolume {
                       totals.data_raw_bytes + totals.map_raw_bytes,
                       context_.stripes.get_stripe_count(),
                       context_.tree ? context_.tree->snapshot_block_count * kBlockSize : 0,
-                      context_.tree != nullptr,
-                      scheduler_.has_retained_garbage()};
+                      context_.tree != nullptr};
     const auto add_stripe = [&usage](const StoredStripe& stripe) {
       usage.stored_bytes += stripe.pointer.page_count * kBlockSize;
       usage.raw_bytes += stripe.code.get_raw_bytes(stripe.pointer.page_count);

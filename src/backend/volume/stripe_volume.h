@@ -53,8 +53,6 @@ struct VolumeUsage {
   // The part of live_bytes that only snapshots see, as of the last checkpoint.
   std::uint64_t snapshot_bytes = 0;
   bool is_known = false;  // False until the map is loaded.
-  // The garbage far exceeds that of an idle volume, and collect_before_release() would leave it.
-  bool has_retained_garbage = false;
 };
 
 // A lease holder's access to a volume on the stripe backend, used by one thread. It checkpoints
@@ -125,11 +123,10 @@ class StripeVolume {
   // States that `version` is stored outside the storage nodes, which allows deletions (B7).
   virtual void record_anchor(RootVersion version) = 0;
 
-  // Collects down to the allowance of an idle volume, unless `may_retain_garbage` is set, there is
-  // much garbage and the cluster has enough space. It completes when the removed stripes are
+  // Collects down to the allowance of an idle volume. It completes when the removed stripes are
   // deleted and a root names an anchored checkpoint that covers every stripe so far. The caller
   // keeps anchoring commits meanwhile. Abandoning it is harmless.
-  virtual Future<Status> collect_before_release(bool may_retain_garbage = true) = 0;
+  virtual Future<Status> collect_before_release() = 0;
 
   // Rewrites the stripes of these groups in the background, unless the cluster is nearly full.
   virtual void set_closed_groups(std::set<GroupId> group_ids) = 0;

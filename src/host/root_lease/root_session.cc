@@ -248,12 +248,8 @@ Future<Result<proto::UpdateLeaseRequest::Release>> RootSession::finish_work() {
   if (flatten_job_ && flatten_job_->has_work()) {
     co_return Status(ErrorCode::kTimeout, "the volume is being flattened");
   }
-  // The managers grant a lease for retained garbage only while the volume has no attachment.
-  const bool is_detached = scope_.metadata.get_record().attachment().host().empty();
-  const Status status = co_await volume_.collect_before_release(/*may_retain_garbage=*/is_detached);
+  const Status status = co_await volume_.collect_before_release();
   CO_RETURN_IF_ERROR(status);
-  // The release has waited for the anchor of its last checkpoint, so root_ reflects that.
-  release.set_has_retained_garbage(root_->has_retained_garbage);
   co_return release;
 }
 

@@ -96,12 +96,6 @@ class ActiveController final : public GroupController {
         });
   }
 
-  bool is_space_scarce() const override {
-    // Below 1, since a host may have its allowance from another manager.
-    constexpr double kMaxScarceAllowance = 0.9;
-    const auto& space = control_loop_.get_space();
-    return space && space->max_garbage_allowance() < kMaxScarceAllowance;
-  }
   const GroupTable& get_table() const override { return store_.get_table(); }
 
   Future<Status> read_current_table() override { return store_.read_current_table(); }

@@ -94,9 +94,6 @@ class GroupController {
   virtual Future<Status> set_drive_flags(std::string node_name, DriveId drive_id, bool is_draining,
                                          bool is_removed) = 0;
 
-  // True if every host has lowered its garbage allowance for lack of space.
-  virtual bool is_space_scarce() const = 0;
-
   // This manager's copy. References into it are valid until the next suspension.
   virtual const GroupTable& get_table() const = 0;
 };

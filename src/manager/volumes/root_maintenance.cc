@@ -37,12 +37,6 @@ bool needs_parent_release(const proto::VolumeRecord& record) {
   return record.has_released_parent() && !is_unverified(record);
 }
 
-// True if no holder will collect the garbage that the last one has left.
-bool is_garbage_unowned(const proto::VolumeRecord& record) {
-  return record.has_retained_garbage() && !has_root_work(record) && is_without_hosts(record) &&
-         record.lease().host().empty();
-}
-
 // Succeeds if the parent is deleted too.
 Future<Status> remove_clone_reference(Operation& operation, std::uint64_t clone_id,
                                       std::uint64_t parent_id, std::uint64_t snapshot_id) {
@@ -125,12 +119,6 @@ void RootMaintenance::start_volume_tasks() {
   std::vector<std::uint64_t> uncollected_ids;
   std::vector<std::uint64_t> unflattened_ids;
   std::vector<std::uint64_t> flattened_ids;
-  std::vector<std::uint64_t> garbage_ids;
-  if (services_.placement.is_space_scarce()) {
-    for (const auto& [volume_id, record] : context_.cache.get_work_set(is_garbage_unowned)) {
-      garbage_ids.push_back(volume_id);
-    }
-  }
   for (const auto& [volume_id, record] : context_.cache.get_work_set(needs_parent_release)) {
     flattened_ids.push_back(volume_id);
   }
@@ -143,7 +131,6 @@ void RootMaintenance::start_volume_tasks() {
   }
   start_tasks(holder_checks_, &RootMaintenance::keep_root_lease, std::move(held_ids));
   start_tasks(collections_, &RootMaintenance::keep_root_lease, std::move(uncollected_ids));
-  start_tasks(garbage_leases_, &RootMaintenance::grant_garbage_lease, std::move(garbage_ids));
   start_tasks(flattenings_, &RootMaintenance::keep_root_lease, std::move(unflattened_ids));
   start_tasks(parent_releases_, &RootMaintenance::release_parent, std::move(flattened_ids));
 }
@@ -245,16 +232,6 @@ Future<Status> RootMaintenance::keep_root_lease(Operation& operation, std::uint6
           ? kMaxLeaseCountForFlattening
           : kMaxLeaseCountForCollection;
   co_return co_await ensure_lease_holder(operation, *view, max_lease_count);
-}
-
-Future<Status> RootMaintenance::grant_garbage_lease(Operation& operation, std::uint64_t volume_id) {
-  Result<proto::VolumeView> view = co_await context_.records.read_view(volume_id);
-  CO_RETURN_IF_ERROR(view);
-  if (!is_garbage_unowned(view->volume())) {
-    co_return Status();
-  }
-  COUNT_PROBE("manager.retained_garbage_needs_lease");
-  co_return co_await ensure_lease_holder(operation, *view, kMaxLeaseCountForFlattening);
 }
 
 Future<Status> RootMaintenance::grant_recoding_lease(Operation& operation,

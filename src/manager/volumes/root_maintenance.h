@@ -29,7 +29,6 @@ class RootMaintenance {
   Future<> run_step(Step step, std::uint64_t volume_id);
 
   Future<Status> keep_root_lease(Operation& operation, std::uint64_t volume_id);
-  Future<Status> grant_garbage_lease(Operation& operation, std::uint64_t volume_id);
   Future<Status> grant_recoding_lease(Operation& operation, std::uint64_t volume_id);
   Future<Status> check_recoding_holder(Operation& operation, std::uint64_t volume_id);
   Future<Status> release_parent(Operation& operation, std::uint64_t volume_id);
@@ -41,7 +40,6 @@ class RootMaintenance {
   // Each kind has its own limit, so that none delays another.
   Tasks holder_checks_;
   Tasks collections_;
-  Tasks garbage_leases_;
   Tasks flattenings_;
   Tasks parent_releases_;
   Tasks recodings_;

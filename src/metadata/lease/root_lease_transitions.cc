@@ -86,7 +86,6 @@ void end_lease(proto::VolumeRecord& record) {
 void complete_root_work(proto::VolumeRecord& record,
                         const proto::UpdateLeaseRequest::Release& release) {
   record.clear_needs_root_lease();
-  record.set_has_retained_garbage(release.has_retained_garbage());
   // The deletion ended the lease, so this holder has known of it from the start.
   if (is_hidden(record)) {
     record.set_deletion_phase(release.has_empty_catalog() ? proto::VolumeRecord::UNREFERENCED

@@ -146,7 +146,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, NearlyFullFaultTest,
                              1, 1 + read_environment_integer("TWINBLK_NEARLY_FULL_SEED_COUNT", 8)),
                          testing::PrintToStringParamName());
 
-class RetainedGarbageTest : public ScriptedFixture {
+class ReleasedVolumeTest : public ScriptedFixture {
  protected:
   static constexpr std::uint64_t kBlockCount = 2048;
   static constexpr std::uint64_t kLiveRawBytes = 3 * kBlockCount * kBlockSize;
@@ -173,11 +173,8 @@ class RetainedGarbageTest : public ScriptedFixture {
         ->raw_bytes();
   }
 
-  bool wait_for_release(bool has_retained_garbage) {
-    const auto is_released = [&] {
-      const proto::VolumeRecord record = read_record();
-      return record.lease().host().empty() && record.has_retained_garbage() == has_retained_garbage;
-    };
+  bool wait_for_release() {
+    const auto is_released = [&] { return read_record().lease().host().empty(); };
     for (int count = 0; count < 30 && !is_released(); ++count) {
       simulator->run_for(1s);
     }
@@ -185,26 +182,21 @@ class RetainedGarbageTest : public ScriptedFixture {
   }
 };
 
-TEST_F(RetainedGarbageTest, DetachedVolumeIsRewrittenOnceTheClusterNeedsTheSpace) {
+// Without a manager nothing could collect it later, and its garbage would fill the cluster.
+TEST_F(ReleasedVolumeTest, DetachedVolumeIsCollectedBeforeItsRelease) {
   ASSERT_NO_FATAL_FAILURE(start_cluster_with_garbage());
+  ASSERT_GT(check_raw_bytes(), kLiveRawBytes * 3 / 2);
   ASSERT_OK(run_operation(detach_volume()));
-  ASSERT_TRUE(wait_for_release(/*has_retained_garbage=*/true));
-  simulator->run_for(10s);
-  EXPECT_GT(check_raw_bytes(), kLiveRawBytes * 3 / 2);
-
-  ASSERT_OK(simulator->run_until_ready(
-      fill_cluster(*cluster, [](const auto& space) { return space.garbage_allowance < 0.4; })));
-  ASSERT_TRUE(wait_for_release(/*has_retained_garbage=*/false));
+  ASSERT_TRUE(wait_for_release());
   EXPECT_LT(check_raw_bytes(), kLiveRawBytes * 12 / 10);
   EXPECT_EQ(read_backend_block(kBlockCount - 9), 2);
   EXPECT_EQ(read_backend_block(kBlockCount - 8), 1);
 }
 
-// No manager grants a lease for the garbage of a volume that has an attachment.
-TEST_F(RetainedGarbageTest, VolumeOfADeadHostIsCollectedBeforeItsRelease) {
+TEST_F(ReleasedVolumeTest, VolumeOfADeadHostIsCollectedBeforeItsRelease) {
   ASSERT_NO_FATAL_FAILURE(start_cluster_with_garbage());
   cluster->crash_node(*owner, CrashMode::kPowerLoss);
-  ASSERT_TRUE(wait_for_release(/*has_retained_garbage=*/false));
+  ASSERT_TRUE(wait_for_release());
   EXPECT_LT(check_raw_bytes(), kLiveRawBytes * 12 / 10);
   EXPECT_EQ(read_backend_block(kBlockCount - 9), 2);
 }

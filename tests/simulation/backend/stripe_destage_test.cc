@@ -257,11 +257,10 @@ TEST_F(StripeDestageTest, OverwriteOfAnUnreadableRecordLetsDestageContinue) {
   EXPECT_EQ(read_block(*owner, 0), 2);
 }
 
-// RetainedGarbageTest covers a volume with more than 16 stripes of garbage above the allowance.
-TEST_F(StripeDestageTest, DetachCollectsASmallAmountOfGarbage) {
+TEST_F(StripeDestageTest, DetachCollectsTheGarbage) {
   start_cluster();
   ASSERT_NO_FATAL_FAILURE(write_range({0, 2048}, 1));
-  for (std::uint64_t block = 0; block < 2048; block += 4) {
+  for (std::uint64_t block = 0; block < 2048; block += 3) {
     ASSERT_OK(write_block(*owner, block, 2));
   }
   ASSERT_NO_FATAL_FAILURE(detach_and_release());

@@ -77,7 +77,7 @@ class FakeVolume final : public ThreadIndexVolume<CommittingVolume> {
   Future<std::optional<std::uint64_t>> count_plaintext_bytes() override { return {}; }
   Future<Result<RootState>> wait_for_change(RootState /*known*/) override { return {}; }
   void record_anchor(RootVersion /*version*/) override {}
-  Future<Status> collect_before_release(bool /*may_retain_garbage*/) override { return {}; }
+  Future<Status> collect_before_release() override { return {}; }
 };
 
 // It denies access to the snapshot whose id is its thread's index.

@@ -35,8 +35,6 @@ constexpr std::uint64_t kMinRoundStripeCount = 8;
 constexpr std::uint64_t kRecordsPerRound = 8;
 // A volume is idle if an interval overwrites at most this part of it.
 constexpr std::uint64_t kIdleLiveDivisor = 4096;
-// Less garbage is cheaper to collect at a release than under another lease.
-constexpr double kMinRetainedStripeCount = 16;
 // Enough to finish a step, write a checkpoint and merge its undersized stripes.
 constexpr std::uint64_t kMaxAwaitedStepCount = 4;
 // These take about a minute, and end with the smallest possible round.
@@ -101,8 +99,7 @@ Future<> MaintenanceScheduler::wait_for_commit_capacity(bool adds_entries) {
   commit_time_ = context_.loop.get_time();
 }
 
-Future<Status> MaintenanceScheduler::collect_before_release(bool may_retain_garbage) {
-  should_collect_at_release_ |= !may_retain_garbage;
+Future<Status> MaintenanceScheduler::collect_before_release() {
   ++release_count_;
   const absl::Cleanup end_release = [this] { --release_count_; };
   // The step in progress may have begun before this call.
@@ -130,7 +127,6 @@ Future<> MaintenanceScheduler::run_maintenance() {
   while (context_.failure.is_ok()) {
     context_.garbage.record_writes(context_.guest_block_count, context_.loop.get_time());
     update_idle_state();
-    update_release_policy();
     Future<> change = context_.changed.wait();
     const StorePolicy policy = context_.store.get_policy();
     const bool has_worked = co_await run_step();
@@ -262,28 +258,8 @@ void MaintenanceScheduler::update_idle_state() {
   }
 }
 
-// A volume is often attached again, so its release rewrites it only if the cluster or a deletion
-// asks for the space. Managers of release 0.1.0 would not record the garbage. The decision is
-// final, or collection could end it by the space that it frees, after a report without retained
-// garbage.
-void MaintenanceScheduler::update_release_policy() {
-  should_collect_at_release_ |=
-      context_.store.get_policy().garbage_allowance < 1 ||
-      std::ranges::any_of(context_.records, &ReplayedRecord::may_remove_state) ||
-      !context_.loop.get_cluster_version().allows(Release::kVersion2);
-}
-
-bool MaintenanceScheduler::has_retained_garbage() const {
-  const StripeTable::Totals& totals = context_.stripes.get_totals();
-  return !should_collect_at_release_ &&
-         static_cast<double>(totals.data_unit_page_count) >
-             (1 + kIdleGarbageAllowance) * static_cast<double>(totals.live_page_count) +
-                 kMinRetainedStripeCount * context_.options.stripe_data_page_count;
-}
-
-bool MaintenanceScheduler::is_idle() const {
-  return was_interval_idle_ || (release_count_ > 0 && !has_retained_garbage());
-}
+// Nothing collects a volume without a holder, so a release counts as idle.
+bool MaintenanceScheduler::is_idle() const { return was_interval_idle_ || release_count_ > 0; }
 
 bool MaintenanceScheduler::is_cluster_full() const {
   return context_.store.get_policy().garbage_allowance <= kIdleGarbageAllowance;

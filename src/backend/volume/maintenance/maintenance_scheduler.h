@@ -19,9 +19,7 @@ class MaintenanceScheduler {
   // Completes when the caller may add a commit record, or the volume has failed.
   Future<> wait_for_commit_capacity(bool adds_entries);
   // See StripeVolume.
-  Future<Status> collect_before_release(bool may_retain_garbage);
-  // See VolumeUsage.
-  bool has_retained_garbage() const;
+  Future<Status> collect_before_release();
 
  private:
   Future<> run_maintenance();
@@ -36,7 +34,6 @@ class MaintenanceScheduler {
   double choose_garbage_allowance() const;
   std::uint64_t choose_round_block_count() const;
   void update_idle_state();
-  void update_release_policy();
   bool is_idle() const;
   bool is_cluster_full() const;
   std::uint64_t get_checkpoint_threshold() const;
@@ -46,7 +43,6 @@ class MaintenanceScheduler {
   VolumeContext& context_;
   GroupEvacuator evacuator_{context_};
   bool has_own_checkpoint_ = false;
-  bool should_collect_at_release_ = false;
   bool was_last_step_checkpoint_ = false;
   std::uint64_t max_round_block_count_;
   TimePoint commit_time_ = TimePoint::min();  // When the latest commit was admitted.

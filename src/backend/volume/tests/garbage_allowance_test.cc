@@ -86,30 +86,13 @@ TEST_F(GarbageAllowanceTest, NextHolderKeepsTheAllowanceOfABusyVolume) {
   EXPECT_GT(get_garbage(), 0.9);
 }
 
-TEST_F(GarbageAllowanceTest, ReleaseLeavesTheGarbageUntilTheClusterNeedsTheSpace) {
+TEST_F(GarbageAllowanceTest, ReleaseCollectsToTheIdleAllowance) {
   make_volume_busy();
   // A detach takes a new lease.
   crash_and_reopen();
   release_volume();
-  EXPECT_GT(get_garbage(), 0.9);
-  EXPECT_TRUE(get_volume().get_usage().has_retained_garbage);
+  EXPECT_LT(get_garbage(), 0.15);
   verify_volume({.reads_data = false, .is_released = true});
-
-  storage.policy.garbage_allowance = 0.85;
-  crash_and_reopen();
-  finish_background_work();
-  storage.policy.garbage_allowance = 1;
-  release_volume();
-  EXPECT_LT(get_garbage(), 0.15);
-  EXPECT_FALSE(get_volume().get_usage().has_retained_garbage);
-}
-
-TEST_F(GarbageAllowanceTest, ReleaseCollectsBeforeTheUpgradeIsFinalized) {
-  loop.get_cluster_version().set_release(Release::kVersion1);
-  make_volume_busy();
-  release_volume();
-  EXPECT_LT(get_garbage(), 0.15);
-  EXPECT_FALSE(get_volume().get_usage().has_retained_garbage);
 }
 
 }  // namespace
