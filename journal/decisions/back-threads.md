@@ -49,6 +49,23 @@ Commit 0375d15d has the experiment, which ran together with a draft of the garba
 The hypervisor withheld 0.9 cores of the machine from the last row, and 0.5 from the one before.
 
 3 + 1 stays the default on four cores. Two shards would have 42 µs for a request at 60,000, where they take 54 without a backlog, so 2 + 2 can reach that rate only
-through the batching of an overload. Threads at nice 19 would starve on a host whose CPUs also run guests. The last row is the most promising, because a shard's own scheduler
-lets small writes pass between slices, and no request changes threads. It is not in the product: its write latency below saturation is unmeasured, checkpoints and
-encoding have slices of 50 µs, and a clone on a shard's loop needs a ring from every other shard for its image.
+through the batching of an overload. Threads at nice 19 would starve on a host whose CPUs also run guests. The last row was the most promising, because a shard's own scheduler
+lets small writes pass between slices, and no request changes threads.
+
+## Backend work on the shards
+
+That layout was repeated with `full-host` on a dedicated 32-core machine, alternating with 98acf307 three times. Commit bd1705be has it. The volumes beyond 41,000 paid IOPS, or beyond 68,000 at
+twice the load, did their backend work on their shards. Latencies are the p50 / p99 of 4 KiB writes, and the runs are in order.
+
+| Layout | 60,000 for 40 s: served | Latency | 120,000 for 10 s: served | Back threads busy; read misses there |
+|---|---|---|---|---|
+| **3 + 1** | 41,487; 60,064; 56,221 | 12.5 s / 39 s; 127 / 721 µs; 311 µs / 7.8 s | 49,558 to 57,431 in [earlier runs](../measurements/host-time.md) | 1.0 |
+| With work on the shards | 60,591; 59,980; 60,025 | 1,065 µs / 9.2 s; 1,180 µs / 0.5 s; 328 µs / 0.6 s | 77,961; 72,437; 75,668 | 0.55 to 0.73; 29 to 31% |
+| 3 + 3 on six cores, as a bound | | | 109,599; 117,106; 118,807 | 2.5 to 2.7 cores; 42 to 57% |
+
+The hypervisor withheld 2.2 cores of the machine from the first run of 3 + 1, and at most 0.2 from the others at 60,000.
+
+- **It raises the peak by a third, and does not end the backlog.** The volumes of the fullest shard fall behind instead of those of the back thread, and the median write is several times slower. The busiest
+  volume has a third of the load and cannot be divided, so a static assignment leaves one thread saturated. It was not kept.
+- **Three shards can nearly serve 120,000,** by the batching of a backlog. The backend work is what does not fit: 2.5 cores where one is left.
+- The read misses double when the shards are saturated, and each miss is more work for the back thread.

@@ -112,3 +112,11 @@ On a machine that ran a second CI beside it, the two `RandomServerFaultsTest.Res
 They take 40 to 50 s in the release build. ASan now runs the same 80 runs as ten tests, and only the release build counts their branches.
 
 The rate scenarios on many seeds cost about 50 CPU-minutes, and the release ctest takes 237 s with them. The previous release is built and tested beside the integration tests.
+
+## Over 40 minutes
+
+A cold run of 98acf307 took 2,463 s, and all cores are busy throughout, so only less work helps. In a warm run the sanitized unit and simulation tests summed to 24,200 s, against 9,000 s in the release build.
+A profile of one is flat: 63% instrumented code, 25% ASan's allocator and 2% UBSan's runtime, so no option of the sanitizers gains much.
+
+ASan now runs 50 instead of 100 random scenarios, 20 of 40 seeds of the server faults and 3 of 8 of the nearly full cluster. It omits 13 long rate scenarios, each of which has a sibling in its suite that stays.
+Those took 5,200 s of that run, or 2.7 minutes of 32 cores. **The cost:** a memory error that only those seeds or scenarios reach is not found. The release build still runs all of them.
