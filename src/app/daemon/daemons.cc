@@ -6,8 +6,6 @@
 #include <sys/stat.h>
 
 #include <csignal>
-#include <map>
-#include <mutex>
 #include <random>
 
 #include "app/daemon/added_drives.h"
@@ -217,39 +215,6 @@ Status start_back_threads(const HostConfig& config, const ShardThreadOptions& op
   return {};
 }
 
-// An experiment: the volumes beyond TWINBLK_BACK_THREAD_IOPS do their backend work on their shards.
-class OverflowBackend final : public HostBackend {
- public:
-  OverflowBackend(std::unique_ptr<HostBackend> threaded, std::shared_ptr<HostBackend> local)
-      : threaded_(std::move(threaded)), local_(std::move(local)) {}
-  void store_capability(const proto::SignedCapability& capability) override {
-    threaded_->store_capability(capability);
-    local_->store_capability(capability);
-  }
-  std::unique_ptr<CommittingVolume> open_stripe_volume(VolumeId id, Epoch epoch, std::uint64_t group_id,
-                                                       std::uint64_t paid_iops) override {
-    static std::mutex mutex;
-    static std::map<VolumeId, bool> is_threaded;
-    static std::uint64_t total_iops = 0;
-    const char* limit = std::getenv("TWINBLK_BACK_THREAD_IOPS");
-    const std::scoped_lock lock(mutex);
-    const auto [entry, is_new] =
-        is_threaded.try_emplace(id, limit == nullptr || total_iops + paid_iops <= std::stoull(limit));
-    total_iops += is_new && entry->second ? paid_iops : 0;
-    return (entry->second ? *threaded_ : *local_).open_stripe_volume(id, epoch, group_id, paid_iops);
-  }
-  std::unique_ptr<LayeredVolume> open_snapshot(SnapshotAddress snapshot) override {
-    return threaded_->open_snapshot(snapshot);
-  }
-  std::unique_ptr<BackendVolume> open_legacy_layer(const proto::LegacyLayer& layer) override {
-    return threaded_->open_legacy_layer(layer);
-  }
-
- private:
-  std::unique_ptr<HostBackend> threaded_;
-  std::shared_ptr<HostBackend> local_;
-};
-
 // Runs on the metrics server's thread. The first shard reports the back threads.
 void add_host_metrics(const BackThreads& back_threads, const HostResourceMetrics& shard,
                       MetricSet& metrics) {
@@ -302,10 +267,7 @@ Future<Status> serve_host_shard(const HostConfig& config, const ShardedNode& nod
   if (config.recent_data_bytes) {
     options.recent_data_bytes = node.divide_among_shards(*config.recent_data_bytes);
   }
-  const std::unique_ptr<HostBackend> backend = std::make_unique<OverflowBackend>(
-      back_threads.connect_shard(loop),
-      connect_to_backend(loop, std::shared_ptr<Network>(std::shared_ptr<Network>(), network->get()),
-                         config.node.managers, {.max_leaf_cache_bytes = config.leaf_cache_bytes / 9}));
+  const std::unique_ptr<HostBackend> backend = back_threads.connect_shard(loop);
   auto streaming_network_creation = create_threaded_network(loop, config.node.tls);
   const auto streaming_network = co_await streaming_network_creation;
   CO_RETURN_IF_ERROR(streaming_network);
