@@ -10,6 +10,7 @@
 #endif
 
 #include "base/check.h"
+#include "base/prefetch.h"
 #include "io/tls/openssl_support.h"
 
 namespace twinblk {
@@ -31,7 +32,7 @@ class OpensslAesGcm final : public AesGcm {
   }
 
   void encrypt(const Nonce& nonce, Bytes associated_data, std::span<const Bytes> parts,
-               std::byte* output) override {
+               std::byte* output, Bytes /*next_input*/) override {
     start_message(nonce, associated_data, /*is_encrypting=*/true);
     for (const Bytes part : parts) {
       transform_part(part, output);
@@ -76,6 +77,47 @@ class OpensslAesGcm final : public AesGcm {
 
 #ifdef __x86_64__
 
+// Bulk data is rarely in the processor's cache, and the cipher's loop issues too few loads to hide
+// that. So it runs in chunks, each of which first prefetches as many later bytes
+// (journal/decisions/backend-traffic.md). The chunks are multiples of that loop's 768 bytes.
+constexpr std::size_t kEncryptionChunkBytes = 1536;
+constexpr std::size_t kDecryptionChunkBytes = 3072;
+constexpr std::size_t kPrefetchDistanceBytes = 4096;
+// A shorter message is decrypted into a pooled buffer, which is in the cache.
+constexpr std::size_t kMinChunkedDecryptionBytes = 12288;
+
+// A position in the concatenation of `parts` and `last_part`.
+class PrefetchCursor {
+ public:
+  PrefetchCursor(std::span<const AesGcm::Bytes> parts, AesGcm::Bytes last_part)
+      : parts_(parts), last_part_(last_part) {}
+
+  // Stops at the end.
+  void prefetch_next_bytes(std::size_t size_bytes) {
+    while (size_bytes > 0 && (!current_.empty() || load_next_part())) {
+      const std::size_t step_bytes = std::min(size_bytes, current_.size());
+      prefetch_bytes(current_.data(), step_bytes);
+      current_ = current_.subspan(step_bytes);
+      size_bytes -= step_bytes;
+    }
+  }
+
+ private:
+  bool load_next_part() {
+    if (parts_.empty()) {
+      current_ = std::exchange(last_part_, {});
+      return !current_.empty();
+    }
+    current_ = parts_.front();
+    parts_ = parts_.subspan(1);
+    return true;
+  }
+
+  AesGcm::Bytes current_;
+  std::span<const AesGcm::Bytes> parts_;
+  AesGcm::Bytes last_part_;
+};
+
 // The library's entry points for one key size on this processor.
 struct IpsecMbFunctions {
   aes_gcm_enc_dec_t encrypt_message;
@@ -83,6 +125,8 @@ struct IpsecMbFunctions {
   aes_gcm_init_t start_message;
   aes_gcm_enc_dec_update_t encrypt_part;
   aes_gcm_enc_dec_finalize_t finish_encryption;
+  aes_gcm_enc_dec_update_t decrypt_part;
+  aes_gcm_enc_dec_finalize_t finish_decryption;
   aes_gcm_pre_t expand_key;
 };
 
@@ -100,9 +144,9 @@ std::array<IpsecMbFunctions, 2> select_ipsec_mb_functions() {
   CHECK(imb_get_errno(manager.get()) == 0, "cannot initialize intel-ipsec-mb: {}",
         imb_get_strerror(imb_get_errno(manager.get())));
   return {{{manager->gcm128_enc, manager->gcm128_dec, manager->gcm128_init,
-            manager->gcm128_enc_update, manager->gcm128_enc_finalize, manager->gcm128_pre},
+            manager->gcm128_enc_update, manager->gcm128_enc_finalize, manager->gcm128_dec_update, manager->gcm128_dec_finalize, manager->gcm128_pre},
            {manager->gcm256_enc, manager->gcm256_dec, manager->gcm256_init,
-            manager->gcm256_enc_update, manager->gcm256_enc_finalize, manager->gcm256_pre}}};
+            manager->gcm256_enc_update, manager->gcm256_enc_finalize, manager->gcm256_dec_update, manager->gcm256_dec_finalize, manager->gcm256_pre}}};
 }
 
 class IpsecMbAesGcm final : public AesGcm {
@@ -115,9 +159,9 @@ class IpsecMbAesGcm final : public AesGcm {
   ~IpsecMbAesGcm() override { OPENSSL_cleanse(&key_, sizeof(key_)); }
 
   void encrypt(const Nonce& nonce, Bytes associated_data, std::span<const Bytes> parts,
-               std::byte* output) override {
+               std::byte* output, Bytes next_input) override {
     gcm_context_data message;
-    if (parts.size() == 1) {
+    if (parts.size() == 1 && next_input.empty()) {
       functions_.encrypt_message(&key_, &message, to_octets(output), to_octets(parts[0].data()),
                                  parts[0].size(), to_octets(nonce.data()),
                                  to_octets(associated_data.data()), associated_data.size(),
@@ -126,11 +170,16 @@ class IpsecMbAesGcm final : public AesGcm {
     }
     functions_.start_message(&key_, &message, to_octets(nonce.data()),
                              to_octets(associated_data.data()), associated_data.size());
-    for (const Bytes part : parts) {
-      if (!part.empty()) {
+    PrefetchCursor cursor(parts, next_input);
+    cursor.prefetch_next_bytes(kPrefetchDistanceBytes);
+    for (Bytes part : parts) {
+      while (!part.empty()) {
+        const std::size_t chunk_bytes = std::min(part.size(), kEncryptionChunkBytes);
+        cursor.prefetch_next_bytes(chunk_bytes);
         functions_.encrypt_part(&key_, &message, to_octets(output), to_octets(part.data()),
-                                part.size());
-        output += part.size();
+                                chunk_bytes);
+        output += chunk_bytes;
+        part = part.subspan(chunk_bytes);
       }
     }
     functions_.finish_encryption(&key_, &message, to_octets(output), kTagBytes);
@@ -141,10 +190,23 @@ class IpsecMbAesGcm final : public AesGcm {
     const std::byte* received_tag = input.last(kTagBytes).data();
     // The library ignores a call with an invalid parameter, which must not leave a matching tag.
     std::array<std::byte, kTagBytes> tag{~received_tag[0]};
-    functions_.decrypt_message(&key_, &message, to_octets(output), to_octets(input.data()),
-                               input.size() - kTagBytes, to_octets(nonce.data()),
-                               to_octets(associated_data.data()), associated_data.size(),
-                               to_octets(tag.data()), kTagBytes);
+    input = input.first(input.size() - kTagBytes);
+    if (input.size() < kMinChunkedDecryptionBytes) {
+      functions_.decrypt_message(&key_, &message, to_octets(output), to_octets(input.data()),
+                                 input.size(), to_octets(nonce.data()),
+                                 to_octets(associated_data.data()), associated_data.size(),
+                                 to_octets(tag.data()), kTagBytes);
+    } else {
+      functions_.start_message(&key_, &message, to_octets(nonce.data()),
+                               to_octets(associated_data.data()), associated_data.size());
+      for (std::size_t offset = 0; offset < input.size(); offset += kDecryptionChunkBytes) {
+        const std::size_t end = std::min(offset + kDecryptionChunkBytes, input.size());
+        prefetch_bytes(output + end, std::min(kDecryptionChunkBytes, input.size() - end));
+        functions_.decrypt_part(&key_, &message, to_octets(output + offset),
+                                to_octets(input.data() + offset), end - offset);
+      }
+      functions_.finish_decryption(&key_, &message, to_octets(tag.data()), kTagBytes);
+    }
     return CRYPTO_memcmp(tag.data(), received_tag, kTagBytes) == 0;
   }
 

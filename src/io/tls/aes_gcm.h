@@ -31,9 +31,9 @@ class AesGcm {
   virtual ~AesGcm() = default;
 
   // Writes the ciphertext of the concatenated `parts` to `output`, followed by the tag. The caller
-  // never repeats a nonce.
+  // never repeats a nonce. `next_input` is only prefetched, for the next call.
   virtual void encrypt(const Nonce& nonce, Bytes associated_data, std::span<const Bytes> parts,
-                       std::byte* output) = 0;
+                       std::byte* output, Bytes next_input = {}) = 0;
 
   // `input` is a ciphertext followed by its tag. Returns false if it is not authentic; the caller
   // must then discard `output`.

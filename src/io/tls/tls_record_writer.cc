@@ -6,17 +6,26 @@
 #include <array>
 #include <cstring>
 
-#include "base/prefetch.h"
-
 namespace twinblk {
 namespace {
 
 constexpr std::size_t kMaxPooledCount = 8;
 // Copying a part of at most this size into the record costs no more than the additional calls of
-// the cipher that read it from its own buffer. A record has at most one larger part.
+// the cipher that read it from its own buffer.
 constexpr std::size_t kMaxCopiedBytes = kTlsMaxContentBytes / 2;
+// The same for a write of several records, whose cache misses only the cipher overlaps with work.
+constexpr std::size_t kMaxCopiedBulkBytes = 256;
 
 thread_local std::vector<std::vector<std::byte>> storage_pool;
+
+template <typename Parts>
+void append_part(Parts& parts, AesGcm::Bytes part) {
+  if (!parts.empty() && parts.back().data() + parts.back().size() == part.data()) {
+    parts.back() = {parts.back().data(), parts.back().size() + part.size()};
+  } else {
+    parts.push_back(part);
+  }
+}
 
 }  // namespace
 
@@ -45,6 +54,8 @@ void TlsOutput::consume_bytes(std::size_t size_bytes) {
 
 void TlsRecordWriter::write_data(std::span<const Buffer> buffers, std::size_t offset,
                                  std::size_t size_bytes, TlsOutput& output) {
+  const std::size_t max_copied_bytes =
+      size_bytes > 2 * kTlsMaxContentBytes ? kMaxCopiedBulkBytes : kMaxCopiedBytes;
   auto buffer = buffers.begin();
   while (size_bytes > 0) {
     if (is_key_update_requested_ || key_.get_sequence() >= records_per_key_) {
@@ -56,20 +67,16 @@ void TlsRecordWriter::write_data(std::span<const Buffer> buffers, std::size_t of
     }
     const std::size_t content_bytes = std::min(size_bytes, max_content_bytes_);
     std::byte* record = output.append_bytes(content_bytes + kTlsOverheadBytes);
-    std::size_t external_offset = 0;
-    std::span<const std::byte> external;
+    RecordParts parts;
     for (std::size_t filled_bytes = 0; filled_bytes < content_bytes;) {
-      const std::span<const std::byte> part = buffer->get_bytes().subspan(
+      AesGcm::Bytes part = buffer->get_bytes().subspan(
           offset, std::min(buffer->get_size() - offset, content_bytes - filled_bytes));
-      if (std::next(buffer) != buffers.end()) {
-        prefetch_start(std::next(buffer)->get_bytes());
+      if (part.size() <= max_copied_bytes) {
+        std::byte* copy = record + kTlsHeaderBytes + filled_bytes;
+        std::ranges::copy(part, copy);
+        part = {copy, part.size()};
       }
-      if (part.size() > kMaxCopiedBytes) {
-        external_offset = filled_bytes;
-        external = part;
-      } else {
-        std::copy(part.begin(), part.end(), record + kTlsHeaderBytes + filled_bytes);
-      }
+      append_part(parts, part);
       filled_bytes += part.size();
       offset += part.size();
       if (offset == buffer->get_size()) {
@@ -77,9 +84,9 @@ void TlsRecordWriter::write_data(std::span<const Buffer> buffers, std::size_t of
         offset = 0;
       }
     }
-    protect_record(record, TlsContentType::kApplicationData, content_bytes, external_offset,
-                   external);
     size_bytes -= content_bytes;
+    protect_record(record, TlsContentType::kApplicationData, content_bytes, parts,
+                   size_bytes > 0 ? buffer->get_bytes().subspan(offset) : AesGcm::Bytes());
   }
 }
 
@@ -92,13 +99,14 @@ void TlsRecordWriter::write_message(TlsContentType type, std::span<const std::ui
                                     TlsOutput& output) {
   std::byte* record = output.append_bytes(message.size() + kTlsOverheadBytes);
   std::memcpy(record + kTlsHeaderBytes, message.data(), message.size());
-  protect_record(record, type, message.size());
+  RecordParts parts{{record + kTlsHeaderBytes, message.size()}};
+  protect_record(record, type, message.size(), parts);
 }
 
-// The content is already in `record`, except for `external`, which belongs at `external_offset`.
+// The content is `parts`, each of which is outside `record` or at its position there.
 void TlsRecordWriter::protect_record(std::byte* record, TlsContentType type,
-                                     std::size_t content_bytes, std::size_t external_offset,
-                                     std::span<const std::byte> external) {
+                                     std::size_t content_bytes, RecordParts& parts,
+                                     AesGcm::Bytes next_input) {
   const std::size_t length = content_bytes + 1 + AesGcm::kTagBytes;
   record[0] = static_cast<std::byte>(TlsContentType::kApplicationData);
   record[1] = record[2] = std::byte{3};  // legacy_record_version
@@ -106,10 +114,9 @@ void TlsRecordWriter::protect_record(std::byte* record, TlsContentType type,
   record[4] = static_cast<std::byte>(length);
   const std::span<std::byte> text(record + kTlsHeaderBytes, content_bytes + 1);
   text.back() = static_cast<std::byte>(type);
-  const std::array<AesGcm::Bytes, 3> parts{text.first(external_offset), external,
-                                           text.subspan(external_offset + external.size())};
-  key_.get_cipher().encrypt(key_.take_nonce(), {record, kTlsHeaderBytes},
-                            std::span(parts).last(external.empty() ? 1 : 3), text.data());
+  append_part(parts, text.last(1));
+  key_.get_cipher().encrypt(key_.take_nonce(), {record, kTlsHeaderBytes}, parts, text.data(),
+                            next_input);
 }
 
 }  // namespace twinblk

@@ -45,9 +45,11 @@ class TlsRecordWriter {
   void request_key_update() { is_key_update_requested_ = true; }
 
  private:
+  using RecordParts = absl::InlinedVector<AesGcm::Bytes, 8>;
+
   void write_message(TlsContentType type, std::span<const std::uint8_t> message, TlsOutput& output);
   void protect_record(std::byte* record, TlsContentType type, std::size_t content_bytes,
-                      std::size_t external_offset = 0, std::span<const std::byte> external = {});
+                      RecordParts& parts, AesGcm::Bytes next_input = {});
 
   std::size_t max_content_bytes_;
   std::uint64_t records_per_key_;
