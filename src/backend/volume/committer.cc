@@ -73,7 +73,12 @@ Future<Status> publish_record(VolumeContext& context, const proto::Root& root,
                               const LoadedCommitRecord& loaded, const Overlay& changes,
                               CatalogPointer catalog) {
   context.applied_version = get_root_version(context.root);
-  const Status status = co_await context.publish_root(root);
+  std::vector<StripeDescriptor> added_stripes;
+  added_stripes.reserve(loaded.record.added_stripes.size());
+  for (const auto& [descriptor, applied_pages] : loaded.record.added_stripes) {
+    added_stripes.push_back(descriptor);
+  }
+  const Status status = co_await context.publish_root(root, added_stripes, loaded.record_stripes);
   CO_RETURN_IF_ERROR(status);
   if (catalog) {
     context.set_catalog(std::move(catalog));

@@ -26,11 +26,7 @@ Future<Result<StoredStripe>> attempt_write(VolumeContext& context, std::vector<B
                                            StripeWriteOptions options) {
   const StripeId id{context.options.volume_id, Epoch{context.root.epoch()},
                     WriterId{context.root.writer_id()}, context.next_counter++};
-  Result<StoredStripe> stored = co_await context.store.write_stripe(id, std::move(pages), options);
-  if (stored.is_ok()) {
-    context.recent_stripes[id.counter] = stored->pointer;
-  }
-  co_return stored;
+  return context.store.write_stripe(id, std::move(pages), options);
 }
 
 void record_failed_write(VolumeContext& context, const Status& status) {
@@ -229,7 +225,6 @@ Future<> StripeBatch::delete_written_stripes() {
   std::vector<StripePointer> pointers;
   for (const StripeDescriptor& stripe : std::exchange(written_stripes_, {})) {
     context_.stripes.remove_pointer(stripe.ordinal);
-    context_.recent_stripes.erase(stripe.stored.pointer.id.counter);
     pointers.push_back(stripe.stored.pointer);
   }
   co_await context_.store.delete_stripes(std::move(pointers));

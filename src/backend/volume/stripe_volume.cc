@@ -48,7 +48,7 @@ class OpenStripeVolume final : public StripeVolume {
   OpenStripeVolume(EventLoop& loop, StripeStore& store, RootRegister& root_register,
                    VolumeOptions options, proto::Root root)
       : context_(loop, store, root_register, std::move(options), std::move(root)) {
-    root_register.set_commit_check([this] { return context_.verify_recent_stripes(); });
+    root_register.set_commit_check([this] { return context_.confirm_added_stripes(); });
   }
   ~OpenStripeVolume() override { context_.root_register.set_commit_check(nullptr); }
 

@@ -17,17 +17,15 @@ VolumeContext::VolumeContext(EventLoop& event_loop, StripeStore& stripe_store,
       stripes(options.stripe_data_page_count),
       next_ordinal(std::max<std::uint64_t>(root.next_stripe_ordinal(), 1)) {}
 
-Future<Status> VolumeContext::verify_recent_stripes() {
+Future<Status> VolumeContext::confirm_added_stripes() {
   constexpr std::size_t kMaxConcurrentCount = 32;
-  std::map<std::uint64_t, StripePointer> pointers = recent_stripes;
-  std::deque<std::pair<std::uint64_t, Future<Status>>> confirmations;
-  while (!pointers.empty() || !confirmations.empty()) {
-    while (!pointers.empty() && confirmations.size() < kMaxConcurrentCount) {
-      const auto entry = pointers.extract(pointers.begin());
-      confirmations.emplace_back(entry.key(), store.confirm_stripe(entry.mapped()));
+  std::deque<Future<Status>> confirmations;
+  for (std::size_t index = 0; index < added_stripes.size() || !confirmations.empty();) {
+    while (index < added_stripes.size() && confirmations.size() < kMaxConcurrentCount) {
+      confirmations.push_back(store.confirm_stripe(added_stripes[index++]));
     }
-    const Status status = co_await confirmations.front().second;
-    if (!status.is_ok() && recent_stripes.contains(confirmations.front().first)) {
+    const Status status = co_await confirmations.front();
+    if (!status.is_ok()) {
       co_return make_error(ErrorCode::kFenced, "volume_id={}: an uncommitted stripe is gone: {}",
                            options.volume_id, status);
     }
@@ -43,18 +41,24 @@ void VolumeContext::record_failure(Status status) {
   }
 }
 
-Future<Status> VolumeContext::publish_root(proto::Root next_root) {
+Future<Status> VolumeContext::publish_root(proto::Root next_root,
+                                           std::span<const StripeDescriptor> new_stripes,
+                                           std::span<const StoredStripe> record_stripes) {
   CO_RETURN_IF_ERROR(failure);
   next_root.set_next_stripe_ordinal(next_ordinal);
-  const std::uint64_t first_open_counter =
-      open_batch_counters.empty() ? next_counter : *open_batch_counters.begin();
+  added_stripes.clear();
+  for (const StripeDescriptor& stripe : new_stripes) {
+    added_stripes.push_back(stripe.stored.pointer);
+  }
+  for (const StoredStripe& stripe : record_stripes) {
+    added_stripes.push_back(stripe.pointer);
+  }
   Result<proto::Root> result = co_await root_register.commit_root(std::move(next_root));
   if (!result.is_ok()) {
     record_failure(result.get_status());
     co_return failure;
   }
   root = std::move(*result);
-  recent_stripes.erase(recent_stripes.begin(), recent_stripes.lower_bound(first_open_counter));
   changed.notify_all();
   co_return Status{};
 }
@@ -80,7 +84,6 @@ void VolumeContext::add_record(const LoadedCommitRecord& loaded) {
   for (const auto& [descriptor, applied_pages] : record.added_stripes) {
     stripes.add_stripe(descriptor, applied_pages, record.number);
     replayed.entry_count += descriptor.data_page_count;
-    recent_stripes.erase(descriptor.stored.pointer.id.counter);
   }
   for (const MapEntry& entry : record.zero_entries) {
     replayed.zeroed_block_count += entry.block_count;

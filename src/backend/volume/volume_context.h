@@ -58,12 +58,15 @@ struct VolumeContext {
   VolumeContext(const VolumeContext&) = delete;
   VolumeContext& operator=(const VolumeContext&) = delete;
 
-  // Fails with kFenced if a stripe that a commit may add is gone. A new lease then writes it again.
-  Future<Status> verify_recent_stripes();
+  // Fails with kFenced if one of `added_stripes` is gone. A new lease then writes it again.
+  Future<Status> confirm_added_stripes();
   // Ends all commits and deletions.
   void record_failure(Status status);
-  // Commits `next_root`, a modified copy of `root`. The caller holds commit_mutex.
-  Future<Status> publish_root(proto::Root next_root);
+  // Commits `next_root`, a modified copy of `root`. The caller holds commit_mutex. `new_stripes`
+  // and `record_stripes` are all that `next_root` leads to, and no earlier root did (B5).
+  Future<Status> publish_root(proto::Root next_root,
+                              std::span<const StripeDescriptor> new_stripes = {},
+                              std::span<const StoredStripe> record_stripes = {});
   // Schedules the deletion of stripes that `root` does not need, and that new reads do not use.
   void retire_stripes(const std::vector<Ordinal>& live_ordinals,
                       const std::vector<StoredStripe>& record_stripes);
@@ -105,8 +108,7 @@ struct VolumeContext {
   std::uint64_t next_ordinal;
   // For each uncommitted batch, a counter that none of its stripes is below.
   std::multiset<std::uint64_t> open_batch_counters;
-  // By counter: the stored stripes that no root may name yet, and some that one does.
-  std::map<std::uint64_t, StripePointer> recent_stripes;
+  std::vector<StripePointer> added_stripes;  // By the root that is being committed.
   // Stripes of earlier writers or of failed attempts may exist that no watermark covers.
   bool has_uncovered_stripes = true;
 

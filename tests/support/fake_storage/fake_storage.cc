@@ -179,6 +179,15 @@ Future<Result<std::vector<Buffer>>> FakeStripeStore::read_pages(StripePointer st
   co_return std::move(result);
 }
 
+Future<Status> FakeStripeStore::confirm_stripe(StripePointer stripe) {
+  const auto entry = storage_.stripes.find(stripe.id);
+  if (entry == storage_.stripes.end()) {
+    co_return make_error(ErrorCode::kNotFound, "stripe_id={} is not stored", stripe.id);
+  }
+  ++entry->second.confirmation_count;
+  co_return Status();
+}
+
 Future<> FakeStripeStore::delete_stripes(std::vector<StripePointer> stripes) {
   co_await sleep_half_delay(loop_, storage_);
   for (const StripePointer& stripe : stripes) {
@@ -258,6 +267,10 @@ Future<Result<proto::Root>> FakeRootRegister::acquire_root(Epoch epoch,
 }
 
 Future<Result<proto::Root>> FakeRootRegister::commit_root(proto::Root root) {
+  if (commit_check_) {
+    const Status status = co_await commit_check_();
+    CO_RETURN_IF_ERROR(status);
+  }
   co_await wait_for_root();
   if (writer_id_ != storage_.fence_writer_id) {
     co_return make_error(ErrorCode::kFenced, "the root has fence_epoch={}", storage_.fence_epoch);

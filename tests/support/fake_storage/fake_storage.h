@@ -26,6 +26,7 @@ struct FakeStripe {
   std::vector<BlockData> pages;              // One page each.
   std::set<std::uint32_t> unreadable_pages;  // Beyond what the code can decode.
   std::vector<UnitState> units;              // What verify_stripe() reports.
+  std::uint32_t confirmation_count = 0;
 };
 
 // A device operation is one contiguous access of up to 128 KiB to one unit.
@@ -79,6 +80,7 @@ class FakeStripeStore final : public StripeStore {
                                             StripeWriteOptions options) override;
   Future<Result<std::vector<Buffer>>> read_pages(StripePointer stripe, std::vector<PageRun> runs,
                                                  Traffic traffic) override;
+  Future<Status> confirm_stripe(StripePointer stripe) override;
   Future<> delete_stripes(std::vector<StripePointer> stripes) override;
   StorePolicy get_policy() const override { return storage_.policy; }
   Future<Result<StripeHealth>> verify_stripe(StripePointer stripe) override;
@@ -97,6 +99,9 @@ class FakeRootRegister final : public RootRegister {
   Future<Status> create_root(proto::Root initial_root = {}) override;
   Future<Result<proto::Root>> acquire_root(Epoch epoch, RootRequirement requirement) override;
   Future<Result<proto::Root>> commit_root(proto::Root root) override;
+  void set_commit_check(std::function<Future<Status>()> check) override {
+    commit_check_ = std::move(check);
+  }
   Future<Result<proto::Root>> read_root() override;
 
  private:
@@ -105,6 +110,7 @@ class FakeRootRegister final : public RootRegister {
   EventLoop& loop_;
   FakeStorage& storage_;
   WriterId writer_id_{};
+  std::function<Future<Status>()> commit_check_;
 };
 
 }  // namespace twinblk::stripe

@@ -245,7 +245,8 @@ class Checkpointer {
     } else {
       COUNT_PROBE("stripe_volume.commit_during_checkpoint");
     }
-    const Status status = co_await context_.publish_root(std::move(root));
+    const Status status =
+        co_await context_.publish_root(std::move(root), batch.get_written_stripes(), stripes);
     CO_RETURN_IF_ERROR(status);
     for (const StripeDescriptor& stripe : batch.get_written_stripes()) {
       context_.stripes.add_stripe(stripe, {}, 0);

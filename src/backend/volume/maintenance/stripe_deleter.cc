@@ -38,7 +38,6 @@ Future<> delete_retired_stripes(VolumeContext& context) {
     for (const StripeDescriptor& stripe : context.retired.front().stripes) {
       context.stripes.remove_pointer(stripe.ordinal);
       pointers.push_back(stripe.stored.pointer);
-      context.recent_stripes.erase(stripe.stored.pointer.id.counter);
     }
     co_await context.store.delete_stripes(std::move(pointers));
     context.retired.pop_front();

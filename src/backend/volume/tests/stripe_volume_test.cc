@@ -52,6 +52,24 @@ class StripeVolumeTest : public VolumeTest {
   }
 };
 
+// B5. The remaining stripes hold guest blocks, relocated blocks, map pages and records.
+TEST_F(StripeVolumeTest, OnlyTheRootThatAddsAStripeConfirmsIt) {
+  create_sparse_stripes();
+  stage_blocks({1024, 512}, 11);
+  finish_background_work();
+  ASSERT_TRUE(
+      run_operation(get_volume().commit_acknowledged_sequence(Sequence{1000}, false)).is_ok());
+  start_blocked_collection();
+  storage.is_write_blocked = nullptr;
+  finish_background_work();
+  stage_zeroes({1024, 1});
+  commit_extents();
+  ASSERT_GT(get_probe_count("collection"), 0U);
+  for (const auto& [id, stripe] : storage.stripes) {
+    EXPECT_EQ(stripe.confirmation_count, 1U) << fmt::format("stripe_id={}", id);
+  }
+}
+
 TEST_F(StripeVolumeTest, WrongRangeStagesNothing) {
   const std::vector<Extent> extents{create_extent({0, 1}, 10), Extent{{kAllBlocks.count, 1}}};
   EXPECT_EQ(run_operation(get_volume().stage_extents({}, extents)).get_code(),
