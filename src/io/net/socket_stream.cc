@@ -16,6 +16,10 @@ constexpr std::size_t kMinDirectReceiveBytes = 16 * kKiB;
 // Small buffers beyond this backlog are parts of a bulk transfer.
 constexpr std::size_t kMaxSmallBacklogBytes = 64 * kKiB;
 
+// Above the size of a mirrored record, whose decryption should overlap its transfer.
+constexpr std::size_t kMinBatchedReceiveBytes = 256 * kKiB + 1;
+constexpr std::size_t kMaxBatchedReceiveBytes = 512 * kKiB;
+
 // Fills `first`, which may be empty, and then `second`.
 ssize_t receive_bytes(int descriptor, std::span<std::byte> first, std::span<std::byte> second) {
   if (first.empty()) {
@@ -109,8 +113,26 @@ Future<Result<Buffer>> SocketStream::receive_into(const Buffer& destination) {
   // Reading from the event loop keeps a fast sender from monopolizing the thread.
   if (is_readable_) {
     socket_->get_reactor().schedule_task(receive_task_);
+  } else {
+    update_low_water_mark();
   }
   return receive_promise_.get_future();
+}
+
+// A server wakes once for a large payload, and not for each of the sender's slices. A client needs
+// each byte as evidence that a slow connection works.
+void SocketStream::update_low_water_mark() {
+  int size_bytes = 1;
+  if (destination_.get_size() >= kMinBatchedReceiveBytes && tls_ && !tls_->is_client()) {
+    // The start of a record may already have left the socket.
+    size_bytes = static_cast<int>(std::min(destination_.get_size(), kMaxBatchedReceiveBytes) -
+                                  kTlsMaxContentBytes - kTlsOverheadBytes);
+  }
+  // The kernel raises an event if the socket already has that much.
+  if (std::exchange(low_water_mark_bytes_, size_bytes) != size_bytes) {
+    CHECK(setsockopt(get_descriptor(), SOL_SOCKET, SO_RCVLOWAT, &size_bytes, sizeof(int)) == 0,
+          "setting SO_RCVLOWAT failed with errno={}", errno);
+  }
 }
 
 bool SocketStream::is_input_needed() const { return is_readable_ && receive_promise_.has_future(); }
@@ -154,6 +176,9 @@ void SocketStream::receive_slice() {
     fail_sending();
   }
   deliver_input();
+  if (!is_readable_ && receive_promise_.has_future()) {
+    update_low_water_mark();
+  }
 }
 
 void SocketStream::accept_plaintext(std::size_t size_bytes) {

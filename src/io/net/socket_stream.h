@@ -27,6 +27,7 @@ class SocketStream final : public Stream {
 
   const PeerIdentity& get_peer() const override;
   Future<Result<Buffer>> receive() override;
+  // It may wait until nearly all of `destination` has arrived, so the peer must send that much.
   Future<Result<Buffer>> receive_into(const Buffer& destination) override;
   void expect_bulk_input() override { has_bulk_input_ = true; }
   void set_mixed_traffic(bool has_mixed_traffic) override {
@@ -75,6 +76,7 @@ class SocketStream final : public Stream {
 
   bool is_input_needed() const;
   void receive_slice();
+  void update_low_water_mark();
   void accept_plaintext(std::size_t size_bytes);
   void accept_ciphertext(std::span<const std::byte> ciphertext);
   void deliver_destination(std::size_t size_bytes);
@@ -102,6 +104,7 @@ class SocketStream final : public Stream {
   bool has_bulk_input_ = false;
   // Of the outstanding receive_into(); may be empty.
   Buffer destination_;
+  int low_water_mark_bytes_ = 1;  // The socket's SO_RCVLOWAT.
   Buffer input_;
   // Reported after input_.
   Status receive_status_;

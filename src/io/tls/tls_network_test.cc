@@ -59,6 +59,40 @@ TEST_F(TlsNetworkTest, HostNameIsResolved) {
   expect_valid_client_is_accepted();
 }
 
+TEST_F(TlsNetworkTest, ServerReceivesLargePayloadInOneBatchAndLaterBytesAtOnce) {
+  const std::unique_ptr<Stream> client = *wait_for(network->connect(endpoint));
+  const std::unique_ptr<Stream> server = wait_for(tls_listener->accept());
+  wait_for(loop->yield());
+  const Buffer payload = make_random_buffer(300 * kKiB, 1);
+  const Buffer destination = Buffer::allocate(payload.get_size());
+  Future<Result<Buffer>> input = server->receive_into(destination);
+  wait_for(loop->yield());
+  client->send(payload.get_slice(0, 64 * kKiB));
+  wait_for(client->wait_until_sent(0));
+  wait_for(loop->sleep_for(10ms));
+  EXPECT_FALSE(input.is_ready());
+  client->send(payload.get_slice(64 * kKiB, payload.get_size() - 64 * kKiB));
+  for (std::size_t offset = 0; offset < payload.get_size();) {
+    const Result<Buffer> bytes = wait_for(limit_duration(*loop, 30s, std::move(input)));
+    ASSERT_TRUE(bytes.is_ok()) << offset;
+    ASSERT_TRUE(have_equal_bytes(*bytes, payload.get_slice(offset, bytes->get_size())));
+    offset += bytes->get_size();
+    input = server->receive_into(destination.get_slice(offset, payload.get_size() - offset));
+  }
+  client->send(make_random_buffer(1, 2));
+  EXPECT_TRUE(wait_for(limit_duration(*loop, 30s, std::move(input))).is_ok());
+}
+
+TEST_F(TlsNetworkTest, ServerThatAwaitsLargePayloadSeesTheEndOfTheStream) {
+  std::unique_ptr<Stream> client = *wait_for(network->connect(endpoint));
+  const std::unique_ptr<Stream> server = wait_for(tls_listener->accept());
+  Future<Result<Buffer>> input = server->receive_into(Buffer::allocate(kMiB));
+  wait_for(loop->sleep_for(1ms));
+  client = nullptr;
+  EXPECT_EQ(wait_for(limit_duration(*loop, 30s, std::move(input))).get_status().get_code(),
+            ErrorCode::kUnavailable);
+}
+
 TEST_F(TlsNetworkTest, ServerWithAnotherNameIsRejected) {
   const Status status = wait_for(network->connect({"storage1", endpoint.address})).get_status();
   EXPECT_EQ(status.get_code(), ErrorCode::kPermissionDenied);
