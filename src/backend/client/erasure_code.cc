@@ -83,16 +83,35 @@ StripeEncoder::StripeEncoder(ErasureCode code, std::span<const BlockData> pages)
                  matrix.data(), tables_.data());
 }
 
+void StripeEncoder::compute_parity_row() {
+  std::array<unsigned char*, kMaxDataCount> inputs{};
+  for (std::uint32_t index = 0; index < code_.data_count; ++index) {
+    inputs[index] = to_isal_pointer(page_addresses_[index * row_count_ + next_row_]);
+  }
+  std::array<unsigned char*, kMaxParityCount> outputs{};
+  for (std::size_t index = 0; index < parity_.size(); ++index) {
+    outputs[index] = to_isal_pointer(parity_[index].get_bytes().data() + next_row_ * kBlockSize);
+  }
+  ec_encode_data(kBlockSize, static_cast<int>(code_.data_count),
+                 static_cast<int>(code_.parity_count), tables_.data(), inputs.data(),
+                 outputs.data());
+  for (std::size_t index = 0; index < parity_.size(); ++index) {
+    units_[code_.data_count + index].checksums.push_back(compute_block_checksum(
+        parity_[index].get_bytes().subspan(next_row_ * kBlockSize, kBlockSize)));
+  }
+}
+
 Status StripeEncoder::encode_rows(std::uint32_t max_row_count) {
   const std::uint32_t end_row = next_row_ + std::min(max_row_count, row_count_ - next_row_);
   for (; next_row_ < end_row; ++next_row_) {
-    std::array<unsigned char*, kMaxDataCount> inputs{};
+    // The parity comes first, because it loads all pages of the row from memory in parallel.
+    if (!parity_.empty()) {
+      compute_parity_row();
+    }
     for (std::uint32_t index = 0; index < code_.data_count; ++index) {
       const std::uint32_t page = index * row_count_ + next_row_;
-      const std::uint32_t next_page =
-          index + 1 < code_.data_count ? page + row_count_ : next_row_ + 1;
-      if (next_page < page_addresses_.size()) {
-        prefetch_start({page_addresses_[next_page], kBlockSize});
+      if (next_row_ + 1 < row_count_) {
+        prefetch_start({page_addresses_[page + 1], kBlockSize});
       }
       const std::uint32_t checksum = compute_block_checksum({page_addresses_[page], kBlockSize});
       if (checksum != units_[index].checksums[next_row_]) {
@@ -100,21 +119,6 @@ Status StripeEncoder::encode_rows(std::uint32_t max_row_count) {
                           "page={} of a new stripe has checksum={:#010x}, expected {:#010x}", page,
                           checksum, units_[index].checksums[next_row_]);
       }
-      inputs[index] = to_isal_pointer(page_addresses_[page]);
-    }
-    if (parity_.empty()) {
-      continue;
-    }
-    std::array<unsigned char*, kMaxParityCount> outputs{};
-    for (std::size_t index = 0; index < parity_.size(); ++index) {
-      outputs[index] = to_isal_pointer(parity_[index].get_bytes().data() + next_row_ * kBlockSize);
-    }
-    ec_encode_data(kBlockSize, static_cast<int>(code_.data_count),
-                   static_cast<int>(code_.parity_count), tables_.data(), inputs.data(),
-                   outputs.data());
-    for (std::size_t index = 0; index < parity_.size(); ++index) {
-      units_[code_.data_count + index].checksums.push_back(compute_block_checksum(
-          parity_[index].get_bytes().subspan(next_row_ * kBlockSize, kBlockSize)));
     }
   }
   return {};

@@ -38,6 +38,8 @@ class StripeEncoder {
   std::vector<EncodedUnit> take_units();
 
  private:
+  void compute_parity_row();
+
   ErasureCode code_;
   std::uint32_t row_count_ = 0;
   std::uint32_t next_row_ = 0;
