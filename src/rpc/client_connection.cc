@@ -199,6 +199,11 @@ Future<Status> ClientConnection::receive_responses() {
   }
 }
 
+Buffer ClientConnection::take_payload_destination(const FrameHeader& header) {
+  const auto call = calls_.find(get_call_id(header));
+  return call != calls_.end() ? std::move(call->payload_destination_) : Buffer();
+}
+
 Status ClientConnection::deliver_response(Frame frame) {
   const auto entry = calls_.find(get_call_id(frame.header));
   if (entry == calls_.end()) {
@@ -239,7 +244,9 @@ Future<> ClientConnection::connect_while_needed() {
         co_await limit_duration(loop_, network_.get_connect_timeout(), std::move(attempt));
     if (stream.is_ok()) {
       stream_ = *std::move(stream);
-      reader_.emplace(*stream_, FrameKind::kResponse);
+      reader_.emplace(*stream_, FrameKind::kResponse, [this](const FrameHeader& header) {
+        return take_payload_destination(header);
+      });
       queued_bytes_ = 0;
       send_task_ = send_queued_requests();
       receive_task_ = receive_responses();

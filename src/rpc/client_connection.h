@@ -32,6 +32,11 @@ class Call : public boost::intrusive::set_base_hook<> {
   // For a late call: ClientConnection::request_probe(). Returns false if the call has ended, or
   // still waits for a connection.
   bool probe_peer();
+  // A response's payload of exactly this size is stored in `destination`. The connection may still
+  // write to it after the call was abandoned.
+  void set_payload_destination(Buffer destination) {
+    payload_destination_ = std::move(destination);
+  }
 
  protected:
   ~Call();
@@ -53,6 +58,7 @@ class Call : public boost::intrusive::set_base_hook<> {
   TimePoint deadline_;
   bool counts_as_progress_ = true;
   EncodedFrame request_;
+  Buffer payload_destination_;
 };
 
 // A call whose response has no contents.
@@ -123,6 +129,7 @@ class ClientConnection {
   void send_request(Call& call);
   Future<> send_queued_requests();
   Future<Status> receive_responses();
+  Buffer take_payload_destination(const FrameHeader& header);
   Status deliver_response(Frame frame);
 
   Future<> connect_while_needed();

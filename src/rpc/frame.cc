@@ -201,7 +201,12 @@ Result<bool> FrameReader::parse_frame() {
     }
     part_ = Part::kPayload;
     filled_bytes_ = 0;
-    frame_.payload = Buffer::allocate(frame_.header.payload_bytes);
+    const std::size_t payload_bytes = frame_.header.payload_bytes;
+    frame_.payload =
+        payload_bytes > 0 && allocate_payload_ ? allocate_payload_(frame_.header) : Buffer();
+    if (frame_.payload.get_size() != payload_bytes) {
+      frame_.payload = Buffer::allocate(payload_bytes);
+    }
   }
   return fill_part(frame_.payload.get_mutable_bytes());
 }

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <boost/endian/arithmetic.hpp>
 #include <cstdint>
+#include <functional>
 #include <string_view>
 
 #include "base/buffer.h"
@@ -133,8 +134,13 @@ std::size_t send_frame(Stream& stream, EncodedFrame frame);
 //   }
 class FrameReader {
  public:
-  FrameReader(Stream& stream, FrameKind expected_kind)
-      : stream_(stream), expected_kind_(expected_kind) {}
+  // Returns memory for a frame's payload. A result of another size is replaced by an allocation.
+  using PayloadAllocator = std::function<Buffer(const FrameHeader& header)>;
+
+  FrameReader(Stream& stream, FrameKind expected_kind, PayloadAllocator allocate_payload = nullptr)
+      : stream_(stream),
+        expected_kind_(expected_kind),
+        allocate_payload_(std::move(allocate_payload)) {}
 
   // Requires that parse_frame() has returned false since the last add_input().
   Future<Result<Buffer>> receive_input();
@@ -155,6 +161,7 @@ class FrameReader {
 
   Stream& stream_;
   FrameKind expected_kind_;
+  PayloadAllocator allocate_payload_;
   Part part_ = Part::kHeader;
   std::size_t filled_bytes_ = 0;  // Of the current part.
   Frame frame_;

@@ -36,6 +36,8 @@ struct CallOptions {
 // Calls methods of RpcServers from one thread. Connections open on demand and close when idle.
 class RpcClient {
  public:
+  static constexpr std::size_t kChannelCount = 4;
+
   // `streaming_network`, unless it is null, replaces `network` for Channel::kStreaming.
   RpcClient(EventLoop& loop, Network& network, Network* streaming_network = nullptr);
   RpcClient(const RpcClient&) = delete;
@@ -73,7 +75,6 @@ class RpcClient {
   Network& get_network() { return network_; }
 
  private:
-  static constexpr std::size_t kChannelCount = 4;
   using ChannelConnections = std::array<std::shared_ptr<rpc::ClientConnection>, kChannelCount>;
 
   template <typename Response>

@@ -26,6 +26,9 @@ struct DriveHistory {
   Backoff failure_backoff{std::chrono::milliseconds(50), std::chrono::seconds(10)};
   Future<> recovery;
 
+  // By Channel: the connections to `endpoint` that reads have used.
+  std::array<std::shared_ptr<rpc::ClientConnection>, RpcClient::kChannelCount> read_connections;
+  Endpoint endpoint;
   std::uint32_t outstanding_read_count = 0;
   TimePoint read_response_time = TimePoint::min();
   Duration read_latency{};  // Of that response.

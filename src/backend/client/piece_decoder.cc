@@ -45,26 +45,30 @@ void PieceDecoder::try_combinations(Combination& combination, UnitMask units,
 }
 
 bool PieceDecoder::accept_pages(const Buffer& candidate) {
-  const auto get_page = [&candidate](const ReadPiece::ExpectedPage& page) {
-    return candidate.get_bytes().subspan(page.index * kBlockSize, kBlockSize);
+  const std::size_t row_count = piece_.checksums.size();
+  const auto get_page = [&candidate](std::size_t index) {
+    return candidate.get_bytes().subspan(index * kBlockSize, kBlockSize);
   };
-  const auto is_right = [&get_page](const ReadPiece::ExpectedPage& page) {
-    return compute_block_checksum(get_page(page)) == page.checksum;
+  const auto is_right = [&](std::size_t index) {
+    return compute_block_checksum(get_page(index)) == piece_.checksums[index];
   };
-  if (std::ranges::all_of(piece_.pages, is_right)) {
+  std::size_t right_count = 0;
+  while (right_count < row_count && is_right(right_count)) {
+    ++right_count;
+  }
+  if (right_count == row_count) {
     output_ = candidate;
-    verified_count_ = piece_.pages.size();
+    verified_count_ = row_count;
     return true;
   }
   COUNT_PROBE("stripe.wrong_page_rejected");
   if (is_verified_.empty()) {
-    is_verified_.resize(piece_.pages.size());
+    is_verified_.resize(row_count);
     output_ = Buffer::allocate_zeroed(candidate.get_size());
   }
-  for (std::size_t index = 0; index < piece_.pages.size(); ++index) {
-    const ReadPiece::ExpectedPage& page = piece_.pages[index];
-    if (!is_verified_[index] && is_right(page)) {
-      std::ranges::copy(get_page(page), &output_.get_mutable_bytes()[page.index * kBlockSize]);
+  for (std::size_t index = 0; index < row_count; ++index) {
+    if (!is_verified_[index] && is_right(index)) {
+      std::ranges::copy(get_page(index), &output_.get_mutable_bytes()[index * kBlockSize]);
       is_verified_[index] = true;
       ++verified_count_;
     }

@@ -21,7 +21,7 @@ constexpr int kHedgeLatencyFactor = 4;
 constexpr Duration kMinRetryDelay = 25ms;
 constexpr Duration kMaxRetryDelay = 500ms;
 constexpr Duration kGroupRefreshTimeout = 2s;
-constexpr std::uint32_t kMaxSmallPieceRowCount = 8;
+constexpr std::size_t kMaxSmallPieceBytes = 32 * kKiB;
 
 static_assert(kReadTickInterval < kMinGuestHedgeDelay);
 
@@ -38,7 +38,8 @@ class PieceRead {
         traffic_(traffic),
         pacer_(store.pacing->get_flow(traffic).pacer),
         is_guest_read_(traffic == Traffic::kGuestRead),
-        cost_(std::max(count_paid_ios(piece.row_count * kBlockSize), piece.ranges.size())),
+        cost_(std::max<std::uint64_t>(count_paid_ios(piece.device_row_count * kBlockSize),
+                                      piece.operation_count)),
         decoder_(group.code, piece) {
     set_members(group);
   }
@@ -140,6 +141,7 @@ class PieceRead {
   bool is_started_ = false;
   bool has_timeouts_ = false;  // Each call has one.
   bool prefers_decoding_ = false;
+  bool is_destination_used_ = false;
   double hedge_cost_ = 0;  // Returned to the client if the drive was really late.
   int hedge_count_ = 0;
   TimePoint hedge_time_;
@@ -296,7 +298,7 @@ Channel PieceRead::choose_channel() const {
   if (!is_guest_read_) {
     return Channel::kStreaming;
   }
-  return piece_.row_count <= kMaxSmallPieceRowCount ? Channel::kControl : Channel::kSmallWrites;
+  return piece_.get_size_bytes() <= kMaxSmallPieceBytes ? Channel::kControl : Channel::kSmallWrites;
 }
 
 // Every call is charged, so a degraded read costs its own volume and no other (B12).
@@ -311,6 +313,7 @@ void PieceRead::start_call(Source& source) {
   set_unit_fields(stripe_id_, source.location, request);
   request.clear_first_pages();
   request.clear_page_counts();
+  request.set_max_gap_page_count(piece_.ranges.size() > 1 ? piece_.max_gap_row_count : 0);
   for (const ReadPiece::RowRange& range : piece_.ranges) {
     request.add_first_pages(range.first_row);
     request.add_page_counts(range.row_count);
@@ -320,6 +323,11 @@ void PieceRead::start_call(Source& source) {
   source.call = std::make_unique<UnitRead>(
       client_, history, request, choose_channel(), now_,
       [this, &source](const UnitRead::Response& response) { receive_response(source, response); });
+  // A second call could overwrite the rows that the first has delivered.
+  if (!piece_.destination.is_empty() && is_direct(source) &&
+      !std::exchange(is_destination_used_, true)) {
+    source.call->set_payload_destination(piece_.destination);
+  }
   if (has_timeouts_) {
     source.call->start_timeout(client_.loop);
   }
@@ -351,7 +359,7 @@ void PieceRead::receive_response(Source& source, const UnitRead::Response& respo
          cost, now_ - start_time},
         pacer_, now_);
   }
-  const bool is_whole = get_total_size(response->payload) == piece_.row_count * kBlockSize;
+  const bool is_whole = get_total_size(response->payload) == piece_.get_size_bytes();
   source.state = is_whole ? State::kReceived : State::kDamaged;
   if (is_whole && !decoder_.is_complete()) {
     decoder_.add_source(source.location, concatenate_buffers(response->payload));

@@ -5,7 +5,7 @@
 
 namespace twinblk::stripe {
 
-// Returns the rows of `piece`, with its expected pages verified. It reads the piece's own unit, and
+// Returns the rows of `piece`, each of them verified. It reads the piece's own unit, and
 // decodes it from others if that is late, missing or wrong. The errors are those of
 // StripeStore::read_pages(). The references outlive the Future.
 Future<Result<Buffer>> read_piece(StoreContext& store, const StripeId& stripe_id,

@@ -126,22 +126,23 @@ Future<Result<std::vector<Buffer>>> VolumeStore::read_pages(StripePointer stripe
     group = load_unit_group(client_.groups, stripe.group_id);
   }
   CO_RETURN_IF_ERROR(group);
-  const Result<ReadPieces> pieces =
+  const Result<PiecePlan> plan =
       plan_pieces(stripe, group->code, runs, get_read_limits(traffic, *group));
-  CO_RETURN_IF_ERROR(pieces);
+  CO_RETURN_IF_ERROR(plan);
+  const std::span<const ReadPiece> pieces = plan->pieces;
   absl::InlinedVector<Buffer, 1> piece_rows;
   absl::InlinedVector<Future<Result<Buffer>>, 1> reads;
-  reads.reserve(pieces->size());
-  while (piece_rows.size() < pieces->size()) {
-    while (reads.size() < std::min(pieces->size(), piece_rows.size() + kMaxConcurrentPieceCount)) {
-      reads.push_back(read_piece(*store_, stripe.id, *group, (*pieces)[reads.size()], traffic));
+  reads.reserve(pieces.size());
+  while (piece_rows.size() < pieces.size()) {
+    while (reads.size() < std::min(pieces.size(), piece_rows.size() + kMaxConcurrentPieceCount)) {
+      reads.push_back(read_piece(*store_, stripe.id, *group, pieces[reads.size()], traffic));
     }
     Future<Result<Buffer>>& read = reads[piece_rows.size()];
     Result<Buffer> rows = co_await read;
     CO_RETURN_IF_ERROR(rows);
     piece_rows.push_back(*std::move(rows));
   }
-  co_return assemble_runs(runs, *pieces, piece_rows);
+  co_return assemble_runs(runs, *plan, piece_rows);
 }
 
 Future<> VolumeStore::delete_stripes(std::vector<StripePointer> stripes) {

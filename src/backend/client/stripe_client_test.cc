@@ -67,10 +67,31 @@ TEST_P(CodeTest, RandomRunsReturnTheirOwnPages) {
 TEST_P(CodeTest, NearbyRunsCostOneDeviceOperation) {
   const WrittenStripe stripe = write_stripe(256);
   const std::vector<PageRun> runs{{1, {stripe.data.checksums[1]}}, {4, {stripe.data.checksums[4]}}};
-  ASSERT_TRUE(
-      simulator_.run_until_ready(store_->read_pages(stripe.pointer, runs, Traffic::kGuestRead))
-          .is_ok());
+  const auto pages =
+      simulator_.run_until_ready(store_->read_pages(stripe.pointer, runs, Traffic::kGuestRead));
+  ASSERT_TRUE(pages.is_ok());
   EXPECT_EQ(count_reads(), 1U);
+  EXPECT_EQ(pages->at(0).get_retained_size(), 2 * kBlockSize) << "the gap was received";
+}
+
+// A copy of the first run would not retain the second.
+TEST_P(CodeTest, RunThatSpansPiecesIsCopiedOnlyIfOneWasReadTwice) {
+  const WrittenStripe stripe = write_stripe(512);
+  const std::vector<PageRun> runs{{0, stripe.data.get_slice(0, 500).checksums},
+                                  {511, {stripe.data.checksums[511]}}};
+  for (const std::size_t expected_page_count : {501U, 500U}) {
+    const auto pages =
+        simulator_.run_until_ready(store_->read_pages(stripe.pointer, runs, Traffic::kGuestRead));
+    ASSERT_TRUE(pages.is_ok());
+    simulator_.run_for(10s);
+    EXPECT_EQ(BlockData::from_bytes(pages->at(0)).checksums, runs[0].checksums);
+    EXPECT_EQ(pages->at(0).get_retained_size(), expected_page_count * kBlockSize);
+    // Its wrong pages arrive after the read has completed without them.
+    nodes_[0].drive.latency = 1s;
+    for (std::uint32_t page = 0; page < 64; ++page) {
+      nodes_[0].drive.corrupt_page(stripe.pointer.id, page);
+    }
+  }
 }
 
 // B1: each unit passes the drive's own verification, but belongs to another stripe.

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "backend/client/memory_drive.h"
+#include "backend/client/read_plan.h"
 #include "backend/client/stripe_client.h"
 #include "proto/control.pb.h"
 #include "proto/stripe_unit.pb.h"
@@ -127,13 +128,16 @@ class MemoryServer {
         co_return Status(ErrorCode::kNotFound, "the drive has no such unit");
       }
     }
-    for (int index = 0; index < request.body.first_pages_size(); ++index) {
+    const DeviceReads reads = plan_device_reads(request.body);
+    BufferList read_pages;
+    for (const BlockRange& read : reads) {
       const Result<Buffer> pages = co_await drive_.read_pages(
-          decode_stripe_id(request.body.stripe_id()), request.body.first_pages(index),
-          request.body.page_counts(index), TimePoint());
+          decode_stripe_id(request.body.stripe_id()), static_cast<std::uint32_t>(read.first),
+          static_cast<std::uint32_t>(read.count), TimePoint());
       CO_RETURN_IF_ERROR(pages);
-      response.payload.push_back(*pages);
+      read_pages.push_back(*pages);
     }
+    response.payload = select_requested_pages(request.body, reads, read_pages);
     drive_.congestion.encode(response.body);
     co_return std::move(response);
   }

@@ -5,13 +5,34 @@
 namespace twinblk::stripe {
 namespace {
 
-Status send_request(StripeClientContext& client, const proto::ReadUnitRequest& request,
-                    Channel channel, TimePoint now, rpc::FrameCall& call) {
-  const Result<Endpoint> endpoint = find_endpoint(client.groups, DriveId{request.drive_id()});
-  RETURN_IF_ERROR(endpoint);
+// RpcClient's own lookup compares strings, a dozen times in a large cluster.
+Result<rpc::ClientConnection*> find_connection(StripeClientContext& client, DriveId drive_id,
+                                               DriveHistory& history, Channel channel) {
+  const proto::Drive* drive = client.groups.find_drive(drive_id);
+  if (drive == nullptr || drive->address() != history.endpoint.address ||
+      drive->node_name() != history.endpoint.name) {
+    history.read_connections = {};
+    Result<Endpoint> endpoint = find_endpoint(client.groups, drive_id);
+    RETURN_IF_ERROR(endpoint);
+    history.endpoint = *std::move(endpoint);
+  }
+  std::shared_ptr<rpc::ClientConnection>& connection =
+      history.read_connections[to_integer(channel)];
+  if (connection == nullptr) {
+    connection = client.rpc_client.get_connection(history.endpoint, channel);
+  }
+  return connection.get();
+}
+
+Status send_request(StripeClientContext& client, DriveHistory& history,
+                    const proto::ReadUnitRequest& request, Channel channel, TimePoint now,
+                    rpc::FrameCall& call) {
+  const Result<rpc::ClientConnection*> connection =
+      find_connection(client, DriveId{request.drive_id()}, history, channel);
+  RETURN_IF_ERROR(connection);
   Result<rpc::EncodedFrame> frame = rpc::serialize_message(request, {});
   RETURN_IF_ERROR(frame);
-  client.rpc_client.get_connection(*endpoint, channel)
+  (*connection)
       ->start_call(call, *std::move(frame),
                    {rpc::get_method_id<proto::ReadUnitRequest>(),
                     get_required_access(request).object_id, now});
@@ -29,7 +50,8 @@ UnitRead::UnitRead(StripeClientContext& client, DriveHistory& history,
       call_(std::in_place),
       frame_(call_->get_future()) {
   ++history_.outstanding_read_count;
-  if (Status status = send_request(client, request, channel, now, *call_); !status.is_ok()) {
+  if (Status status = send_request(client, history, request, channel, now, *call_);
+      !status.is_ok()) {
     frame_ = Future<Result<rpc::Frame>>::make_ready(std::move(status));
   }
   wait_for(frame_);

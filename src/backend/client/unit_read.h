@@ -22,6 +22,10 @@ class UnitRead final : private Continuation, public Pooled {
            Receiver receiver);
   ~UnitRead();
 
+  // See rpc::Call. Call it before the event loop runs again.
+  void set_payload_destination(Buffer destination) {
+    call_->set_payload_destination(std::move(destination));
+  }
   // From now on the call fails if its server is silent, as with make_queued_call_options() (I28).
   void start_timeout(EventLoop& loop);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "backend/client/read_plan.h"
 #include "base/probe.h"
 
 namespace twinblk::stripe {
@@ -48,22 +49,24 @@ Status validate_writer(const PeerIdentity& peer, const proto::WriteUnitRequest& 
   return {};
 }
 
-// Returns the total page count.
-Result<std::uint64_t> validate_runs(const proto::ReadUnitRequest& request,
-                                    const UnitDescriptor& unit) {
+Result<DeviceReads> plan_valid_reads(const proto::ReadUnitRequest& request,
+                                     const UnitDescriptor& unit) {
   bool is_valid = request.first_pages_size() == request.page_counts_size();
-  std::uint64_t page_count = 0;
   for (int index = 0; is_valid && index < request.first_pages_size(); ++index) {
     const BlockRange run{request.first_pages(index), request.page_counts(index)};
-    page_count += run.count;
     is_valid = run.count > 0 && run.get_end() <= unit.unit_page_count;
+  }
+  DeviceReads reads = is_valid ? plan_device_reads(request) : DeviceReads();
+  std::uint64_t page_count = 0;
+  for (const BlockRange& read : reads) {
+    page_count += read.count;
   }
   if (!is_valid || page_count > 2 * std::uint64_t{kMaxStripePageCount}) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the read's run_count={} with page_count={} does not fit unit_page_count={}",
                       request.first_pages_size(), page_count, unit.unit_page_count);
   }
-  return page_count;
+  return reads;
 }
 
 template <typename Response>
@@ -231,29 +234,30 @@ UnitService::Reply<proto::ReadUnitResponse> UnitService::read_unit(
   const Result<UnitDescriptor> unit = find_requested_unit(store, body);
   CO_RETURN_IF_ERROR(unit);
   CO_RETURN_IF_ERROR(check_group_peer(peer, unit->group_id));
-  const Result<std::uint64_t> page_count = validate_runs(body, *unit);
-  CO_RETURN_IF_ERROR(page_count);
-  drive.record_host_read(peer.role == "host" ? *page_count * kBlockSize : 0);
+  const Result<DeviceReads> ranges = plan_valid_reads(body, *unit);
+  CO_RETURN_IF_ERROR(ranges);
   absl::InlinedVector<Future<Result<Buffer>>, 1> reads;
-  for (int index = 0; index < body.first_pages_size(); ++index) {
+  for (const BlockRange& range : *ranges) {
+    drive.record_host_read(peer.role == "host" ? range.get_size_bytes() : 0);
     const TimePoint deadline = store.get_scheduler().admit_request(
-        count_paid_ios(body.page_counts(index) * kBlockSize), qos::RequestTag::decode(body));
-    reads.push_back(store.read_pages(unit->stripe_id, body.first_pages(index),
-                                     body.page_counts(index), deadline));
+        count_paid_ios(range.get_size_bytes()), qos::RequestTag::decode(body));
+    reads.push_back(store.read_pages(unit->stripe_id, static_cast<std::uint32_t>(range.first),
+                                     static_cast<std::uint32_t>(range.count), deadline));
   }
-  Message<proto::ReadUnitResponse> response;
+  BufferList read_pages;
   for (std::size_t index = 0; index < reads.size(); ++index) {
     Result<Buffer> pages = co_await reads[index];
     if (pages.get_status().get_code() == ErrorCode::kIoError) {
       // This tells a bad sector (kCorruption) from a failed drive, and marks the unit for repair.
       const Result<BlockData> data = co_await store.read_unit(unit->stripe_id, arrival_time);
       CO_RETURN_IF_ERROR(data);
-      pages = data->bytes.get_slice(body.first_pages(static_cast<int>(index)) * kBlockSize,
-                                    body.page_counts(static_cast<int>(index)) * kBlockSize);
+      pages = data->get_slice((*ranges)[index].first, (*ranges)[index].count).bytes;
     }
     CO_RETURN_IF_ERROR(pages);
-    response.payload.push_back(*std::move(pages));
+    read_pages.push_back(*std::move(pages));
   }
+  Message<proto::ReadUnitResponse> response{.payload =
+                                                select_requested_pages(body, *ranges, read_pages)};
   encode_load(store.get_scheduler(), arrival_time, response.body);
   co_return std::move(response);
 }

@@ -179,6 +179,36 @@ TEST_F(UnitServiceTest, BadSectorIsCorruptionAndUnreadableDriveIsAnIoError) {
   EXPECT_FALSE(get_store().get_failure().is_ok());
 }
 
+TEST_F(UnitServiceTest, NearbyRunsShareAnOperationAndTheGapIsNotSent) {
+  ASSERT_EQ(get_code(send_write(host, make_write(1))), kOk);
+  const BlockChecksums stored = make_pages(1, 4).checksums;
+  auto read = make_request<proto::ReadUnitRequest>(1);
+  for (const std::uint32_t page : {0U, 3U, 1U}) {
+    read.add_first_pages(page);
+    read.add_page_counts(1);
+  }
+  for (const auto& [gap_count, expected_count] : {std::pair(1U, 3U), std::pair(2U, 2U)}) {
+    read.set_max_gap_page_count(gap_count);
+    const std::uint64_t initial_count = device.get_counters().read_count;
+    const auto response = wait_for(call<proto::ReadUnitResponse>(host, read));
+    EXPECT_EQ(BlockData::from_bytes(response->payload.at(0)).checksums,
+              BlockChecksums({stored[0], stored[3], stored[1]}));
+    EXPECT_EQ(device.get_counters().read_count - initial_count, expected_count);
+  }
+}
+
+TEST_F(UnitServiceTest, GapsCountTowardsTheLimitOfARead) {
+  ASSERT_EQ(get_code(send_write(host, make_write(1))), kOk);
+  auto read = make_request<proto::ReadUnitRequest>(1);
+  for (std::uint32_t index = 0; index < 2 * kMaxStripePageCount; ++index) {
+    read.add_first_pages(index % 2 * 3);
+    read.add_page_counts(1);
+  }
+  EXPECT_EQ(get_code(call(host, read)), kOk);
+  read.set_max_gap_page_count(UINT32_MAX);
+  EXPECT_EQ(get_code(call(host, read)), kInvalidArgument);
+}
+
 TEST_F(UnitServiceTest, GroupIsForgottenOnlyWithoutMembershipAndUnits) {
   ASSERT_EQ(get_code(send_write(host, make_write(1))), kOk);
   group.mutable_members()->RemoveLast();
