@@ -153,7 +153,7 @@ class StorageRun {
             {data_.bytes});
       case 1:
         return send_request<proto::ReadUnitRequest, proto::ReadUnitResponse>(
-            host_, unit + "first_pages: 0 page_counts: 1");
+            host_, unit + "first_pages: 0 page_counts: 1 max_gap_page_count: 3");
       case 2:
         return send_request<proto::VerifyUnitRequest, proto::VerifyUnitResponse>(
             peer_, unit + "returns_pages: true");

@@ -68,7 +68,8 @@ bool PieceDecoder::accept_pages(const Buffer& candidate) {
   }
   for (std::size_t index = 0; index < row_count; ++index) {
     if (!is_verified_[index] && is_right(index)) {
-      std::ranges::copy(get_page(index), &output_.get_mutable_bytes()[index * kBlockSize]);
+      std::copy_n(get_page(index).data(), kBlockSize,
+                  &output_.get_mutable_bytes()[index * kBlockSize]);
       is_verified_[index] = true;
       ++verified_count_;
     }

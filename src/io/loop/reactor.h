@@ -86,8 +86,11 @@ class Reactor {
     return has_small_slices_ && priority == Priority::kBackground ? kSmallSliceBytes : kSliceBytes;
   }
   void set_small_slices(bool has_small_slices) { has_small_slices_ = has_small_slices; }
-  // Sends a backlog in slices of about 60 microseconds, each of which wakes its receiver once.
-  void enable_large_slices() { has_large_slices_ = true; }
+  // Moves a backlog in slices of about 60 microseconds, each of which wakes its receiver once.
+  void enable_large_slices() {
+    has_large_slices_ = true;
+    receive_buffer_ = Buffer::allocate(4 * kReceiveBufferSize);
+  }
   bool has_background_task() const { return !background_tasks_.empty(); }
 
   // Returns an entry that is submitted before the next poll.

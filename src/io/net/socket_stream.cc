@@ -144,6 +144,10 @@ void SocketStream::receive_slice() {
   std::span<std::byte> bytes = socket_->get_reactor().get_receive_buffer().get_mutable_bytes();
   if (!tls_ && !destination_.is_empty()) {
     bytes = destination_.get_mutable_bytes().first(std::min(bytes.size(), destination_.get_size()));
+  } else {
+    // The caller has to copy what exceeds the destination.
+    bytes = bytes.first(
+        std::clamp(destination_.get_size() + kKiB, Reactor::kReceiveBufferSize, bytes.size()));
   }
   if (const auto priority = receive_task_.get_priority(); priority != Reactor::Priority::kSmall) {
     // The addition leaves room for the overhead of full TLS records.
@@ -275,7 +279,10 @@ void SocketStream::notify_send_waiters() {
 }
 
 std::size_t SocketStream::get_send_slice_bytes() const {
-  return socket_->get_reactor().get_slice_bytes(send_task_.get_priority(), queued_bytes_);
+  const std::size_t slice_bytes =
+      socket_->get_reactor().get_slice_bytes(send_task_.get_priority(), queued_bytes_);
+  // A short remainder is not worth another system call and another wake-up of the receiver.
+  return queued_bytes_ <= slice_bytes + slice_bytes / 4 ? queued_bytes_ : slice_bytes;
 }
 
 void SocketStream::send_slice() {

@@ -73,7 +73,7 @@ void TlsRecordWriter::write_data(std::span<const Buffer> buffers, std::size_t of
           offset, std::min(buffer->get_size() - offset, content_bytes - filled_bytes));
       if (part.size() <= max_copied_bytes) {
         std::byte* copy = record + kTlsHeaderBytes + filled_bytes;
-        std::ranges::copy(part, copy);
+        std::copy_n(part.data(), part.size(), copy);
         part = {copy, part.size()};
       }
       append_part(parts, part);

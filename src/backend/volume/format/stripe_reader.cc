@@ -43,6 +43,21 @@ Future<> read_stripe_runs(StripeStore& store, const std::vector<RunRequest>& req
   }
 }
 
+// The usual case of a guest's read, which needs neither an order nor a second coroutine.
+Future<RunResults> read_single_run(StripeStore& store, RunRequest request, Traffic traffic) {
+  std::vector<PageRun> runs;
+  runs.push_back(std::move(request.run));
+  Result<std::vector<Buffer>> buffers =
+      co_await store.read_pages(request.stripe, std::move(runs), traffic);
+  RunResults results;
+  if (buffers.is_ok()) {
+    results.emplace_back(std::move(buffers->front()));
+  } else {
+    results.emplace_back(buffers.get_status());
+  }
+  co_return std::move(results);
+}
+
 Future<Result<Buffer>> read_run(StripeStore& store, StripePointer stripe, PageRun run,
                                 Traffic traffic) {
   std::vector<RunRequest> requests;
@@ -65,10 +80,8 @@ Future<Result<StripeTail>> read_record(StripeStore& store, StripePointer stripe,
   co_return std::move(tail);
 }
 
-}  // namespace
-
-Future<RunResults> read_runs(StripeStore& store, std::vector<RunRequest> requests, Traffic traffic,
-                             Future<> timeout) {
+Future<RunResults> read_grouped_runs(StripeStore& store, std::vector<RunRequest> requests,
+                                     Traffic traffic, Future<> timeout) {
   static const Status timeout_error(ErrorCode::kTimeout, "a read of stripe pages timed out");
   RunResults results(requests.size(), Buffer());
   absl::InlinedVector<std::size_t, 4> order;
@@ -108,6 +121,17 @@ Future<RunResults> read_runs(StripeStore& store, std::vector<RunRequest> request
     }
   }
   co_return std::move(results);
+}
+
+}  // namespace
+
+Future<RunResults> read_runs(StripeStore& store, std::vector<RunRequest> requests, Traffic traffic,
+                             Future<> timeout) {
+  if (requests.size() == 1 && !timeout.is_pending() && !timeout.is_ready() &&
+      get_end_page(requests[0].run) <= requests[0].stripe.page_count) {
+    return read_single_run(store, std::move(requests[0]), traffic);
+  }
+  return read_grouped_runs(store, std::move(requests), traffic, std::move(timeout));
 }
 
 Future<Result<StripeTail>> read_tail(StripeStore& store, StripePointer stripe, Traffic traffic) {
