@@ -49,7 +49,7 @@ A destaged block therefore takes at least 0.36 + 1.375 × (0.31 + 0.6) = 1.6 µs
 |---|---|
 | The cipher runs in chunks of 1.5 KiB, each of which prefetches 4 KiB ahead, and reads scattered pages in place | The first two rows above. In a profile of sequential writes, 21.4% fell to 15.8% |
 | The parity comes before the checksums, and loads a row's eight pages in parallel | The third row; 12.8% to 9.0% in that profile |
-| A server sets `SO_RCVLOWAT` while it awaits more than 256 KiB | The last two rows: 2 wake-ups for a unit instead of 8, if its sender has small slices or a real link |
+| A connection for bulk data sets `SO_RCVLOWAT` while it awaits more than 256 KiB | The last two rows: 2 wake-ups for a unit instead of 8, if its sender has small slices or a real link |
 | A slice takes a remainder of up to a quarter of its size | A full unit has 516 KiB, and takes 2 sends instead of 3 |
 | A drive sends only the requested pages of a merged device read | Collection receives, decrypts and retains no dead page. The request lists exact runs and a gap, so an older server returns the same bytes |
 | A run that spans units is received into one buffer | Its copy was 8.8% of sequential reads |

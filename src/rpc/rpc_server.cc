@@ -18,6 +18,8 @@ namespace {
 constexpr std::size_t kMaxConnectionRequestCount = 4096;
 constexpr std::uint64_t kMaxConnectionRequestBytes = 128 * kMiB;
 constexpr std::size_t kMaxUnsentBytes = 16 * kMiB;
+// Clients send a larger payload only on a channel for bulk data.
+constexpr std::uint64_t kMaxRequestPathPayloadBytes = 256 * kKiB;
 
 // Handlers outlive connections, so a client that reconnects could exceed the limits above without
 // bound. Past this total, requests are refused.
@@ -222,6 +224,9 @@ Future<Status> RpcServer::receive_requests(std::shared_ptr<Connection> connectio
         if (is_starting_) {
           co_return make_error(ErrorCode::kUnavailable, "the server has not started");
         }
+      }
+      if (frame.header.payload_bytes > kMaxRequestPathPayloadBytes) {
+        connection->stream->expect_bulk_input();
       }
       dispatch_call(IncomingCall(connection, std::move(frame)));
       continue;

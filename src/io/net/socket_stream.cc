@@ -119,11 +119,10 @@ Future<Result<Buffer>> SocketStream::receive_into(const Buffer& destination) {
   return receive_promise_.get_future();
 }
 
-// A server wakes once for a large payload, and not for each of the sender's slices. A client needs
-// each byte as evidence that a slow connection works.
+// The thread wakes once for a large payload, and not for each of the sender's slices.
 void SocketStream::update_low_water_mark() {
   int size_bytes = 1;
-  if (destination_.get_size() >= kMinBatchedReceiveBytes && tls_ && !tls_->is_client()) {
+  if (has_bulk_input_ && destination_.get_size() >= kMinBatchedReceiveBytes) {
     // The start of a record may already have left the socket.
     size_bytes = static_cast<int>(std::min(destination_.get_size(), kMaxBatchedReceiveBytes) -
                                   kTlsMaxContentBytes - kTlsOverheadBytes);

@@ -27,7 +27,8 @@ class SocketStream final : public Stream {
 
   const PeerIdentity& get_peer() const override;
   Future<Result<Buffer>> receive() override;
-  // It may wait until nearly all of `destination` has arrived, so the peer must send that much.
+  // After expect_bulk_input() it may wait for nearly all of `destination`, so the peer must be
+  // sending that much.
   Future<Result<Buffer>> receive_into(const Buffer& destination) override;
   void expect_bulk_input() override { has_bulk_input_ = true; }
   void set_mixed_traffic(bool has_mixed_traffic) override {

@@ -144,9 +144,11 @@ std::array<IpsecMbFunctions, 2> select_ipsec_mb_functions() {
   CHECK(imb_get_errno(manager.get()) == 0, "cannot initialize intel-ipsec-mb: {}",
         imb_get_strerror(imb_get_errno(manager.get())));
   return {{{manager->gcm128_enc, manager->gcm128_dec, manager->gcm128_init,
-            manager->gcm128_enc_update, manager->gcm128_enc_finalize, manager->gcm128_dec_update, manager->gcm128_dec_finalize, manager->gcm128_pre},
+            manager->gcm128_enc_update, manager->gcm128_enc_finalize, manager->gcm128_dec_update,
+            manager->gcm128_dec_finalize, manager->gcm128_pre},
            {manager->gcm256_enc, manager->gcm256_dec, manager->gcm256_init,
-            manager->gcm256_enc_update, manager->gcm256_enc_finalize, manager->gcm256_dec_update, manager->gcm256_dec_finalize, manager->gcm256_pre}}};
+            manager->gcm256_enc_update, manager->gcm256_enc_finalize, manager->gcm256_dec_update,
+            manager->gcm256_dec_finalize, manager->gcm256_pre}}};
 }
 
 class IpsecMbAesGcm final : public AesGcm {

@@ -62,6 +62,7 @@ TEST_F(TlsNetworkTest, HostNameIsResolved) {
 TEST_F(TlsNetworkTest, ServerReceivesLargePayloadInOneBatchAndLaterBytesAtOnce) {
   const std::unique_ptr<Stream> client = *wait_for(network->connect(endpoint));
   const std::unique_ptr<Stream> server = wait_for(tls_listener->accept());
+  server->expect_bulk_input();
   wait_for(loop->yield());
   const Buffer payload = make_random_buffer(300 * kKiB, 1);
   const Buffer destination = Buffer::allocate(payload.get_size());
@@ -86,6 +87,7 @@ TEST_F(TlsNetworkTest, ServerReceivesLargePayloadInOneBatchAndLaterBytesAtOnce) 
 TEST_F(TlsNetworkTest, ServerThatAwaitsLargePayloadSeesTheEndOfTheStream) {
   std::unique_ptr<Stream> client = *wait_for(network->connect(endpoint));
   const std::unique_ptr<Stream> server = wait_for(tls_listener->accept());
+  server->expect_bulk_input();
   Future<Result<Buffer>> input = server->receive_into(Buffer::allocate(kMiB));
   wait_for(loop->sleep_for(1ms));
   client = nullptr;

@@ -39,7 +39,6 @@ class TlsRecordReader {
   // later record causes an error. Must not be called again after an error.
   Status read_records(std::span<const std::byte> ciphertext, TlsPlaintext& plaintext);
 
-  bool is_client() const { return is_client_; }
   // The alert that reports the error of read_records() to the peer, if any.
   std::optional<std::uint8_t> get_alert() const { return alert_; }
   // True once after the peer has asked for a KeyUpdate message.

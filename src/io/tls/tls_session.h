@@ -21,7 +21,6 @@ class TlsSession {
   const PeerTrust& get_peer_trust() const { return peer_trust_; }
 
   // See TlsRecordReader.
-  bool is_client() const { return reader_.is_client(); }
   std::span<std::byte> get_record_space() { return reader_.get_record_space(); }
   void commit_record_bytes(std::size_t size_bytes) { reader_.commit_record_bytes(size_bytes); }
 
