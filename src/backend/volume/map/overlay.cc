@@ -2,49 +2,46 @@
 
 namespace twinblk::stripe {
 
-void Overlay::assign_entry(const MapEntry& entry) {
-  if (entry.block_count == 0) {
-    return;
-  }
-  IntervalMap<Interval>& intervals = generations_[entry.generation];
-  const Interval interval{entry.first_block, entry.checksum, entry.location};
-  // Destage and collection write in address order.
-  if (intervals.empty() || intervals.rbegin()->first < entry.first_block) {
-    intervals.emplace_hint(intervals.end(), entry.get_end() - 1, interval);
-  } else {
-    assign_range(intervals, entry.get_range(), interval);
+void Overlay::assign_entry(const MapEntry& entry, std::vector<Location>* replaced_locations) {
+  if (entry.block_count > 0) {
+    generations_[entry.generation].assign_entry(entry, replaced_locations);
   }
 }
 
 std::optional<Location> Overlay::find_location(const MapEntry& key) const {
-  const auto intervals = generations_.find(key.generation);
-  if (intervals == generations_.end()) {
+  const auto list = generations_.find(key.generation);
+  const EntryList::Item* item =
+      list == generations_.end() ? nullptr : list->second.find_item(key.first_block);
+  if (item == nullptr || item->get_first_block() > key.first_block) {
     return std::nullopt;
   }
-  const auto found = intervals->second.lower_bound(key.first_block);
-  if (found == intervals->second.end() || found->second.first_block > key.first_block) {
-    return std::nullopt;
+  return item->location;
+}
+
+std::uint64_t Overlay::find_next_block(std::uint64_t block) const {
+  std::uint64_t next_block = kAllBlocks.count;
+  for (const auto& [generation, list] : generations_) {
+    if (const EntryList::Item* item = list.find_item(block)) {
+      next_block = std::min(next_block, std::max<std::uint64_t>(item->get_first_block(), block));
+    }
   }
-  return found->second.location;
+  return next_block;
 }
 
 bool Overlay::overlaps_range(BlockRange range) const {
-  return std::ranges::any_of(generations_, [range](const auto& item) {
-    const auto found = item.second.lower_bound(narrow_to_32_bits(range.first));
-    return found != item.second.end() && found->second.first_block < range.get_end();
-  });
+  return find_next_block(range.first) < range.get_end();
 }
 
 void Overlay::append_entries(BlockRange range, std::vector<MapEntry>& entries) const {
-  for (const auto& [generation, intervals] : generations_) {
-    for (auto found = intervals.lower_bound(narrow_to_32_bits(range.first));
-         range.count > 0 && found != intervals.end() && found->second.first_block < range.get_end();
-         ++found) {
-      const auto& [last_block, interval] = *found;
-      const MapEntry entry{interval.first_block, last_block - interval.first_block + 1,
-                           interval.location, interval.checksum, generation};
-      entries.push_back(entry.clip_to_range(range));
-    }
+  for (const auto& pair : generations_) {
+    pair.second.visit_items(range.first, [&](const EntryList::Item& item) {
+      if (range.count == 0 || item.get_first_block() >= range.get_end()) {
+        return false;
+      }
+      const MapEntry entry = item.get_entry(pair.first);
+      entries.push_back(item.has_data() ? entry : entry.clip_to_range(range));
+      return true;
+    });
   }
 }
 
@@ -55,14 +52,17 @@ std::vector<MapEntry> Overlay::list_entries(BlockRange range) const {
 }
 
 BlockRange Overlay::limit_range(BlockRange range, std::size_t max_count) const {
-  for (const auto& [generation, intervals] : generations_) {
+  for (const auto& [generation, list] : generations_) {
     std::size_t count = divide_rounding_up(max_count, generations_.size());
-    for (auto found = intervals.lower_bound(narrow_to_32_bits(range.first));
-         found != intervals.end() && found->first < range.get_end(); ++found) {
-      if (--count == 0) {
-        range.count = found->first + 1 - range.first;
+    list.visit_items(range.first, [&](const EntryList::Item& item) {
+      if (item.last_block >= range.get_end()) {
+        return false;
       }
-    }
+      if (--count == 0) {
+        range.count = item.last_block + 1 - range.first;
+      }
+      return count > 0;
+    });
   }
   return range;
 }
@@ -70,15 +70,26 @@ BlockRange Overlay::limit_range(BlockRange range, std::size_t max_count) const {
 std::vector<MapEntry> Overlay::list_next_slice(BlockRange& remainder) const {
   const BlockRange slice = limit_range(remainder, kSliceLength);
   remainder = {slice.get_end(), remainder.count - slice.count};
-  return list_entries(slice);
+  std::vector<MapEntry> entries;
+  entries.reserve(std::min<std::uint64_t>(kSliceLength, count_entries()));
+  append_entries(slice, entries);
+  return entries;
 }
 
-std::uint64_t Overlay::get_memory_bytes() const {
-  std::uint64_t entry_count = 0;
-  for (const auto& [generation, intervals] : generations_) {
-    entry_count += intervals.size();
+std::uint64_t Overlay::count_blocks() const {
+  std::uint64_t block_count = 0;
+  for (const auto& [generation, list] : generations_) {
+    block_count += list.get_block_count();
   }
-  return entry_count * kBytesPerEntry;
+  return block_count;
+}
+
+std::uint64_t Overlay::count_entries() const {
+  std::uint64_t entry_count = 0;
+  for (const auto& [generation, list] : generations_) {
+    entry_count += list.get_item_count();
+  }
+  return entry_count;
 }
 
 PageBitmap OverlayContents::get_referenced_pages(Ordinal ordinal) const {

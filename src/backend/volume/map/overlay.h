@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "backend/volume/format/map_format.h"
+#include "backend/volume/map/entry_list.h"
 #include "base/interval_map.h"
 #include "io/loop/event_loop.h"
 
@@ -20,10 +21,13 @@ inline constexpr std::size_t kSliceLength = 256;
 // it is kUnwritten. Lists are sorted by descending generation, and then by block.
 class Overlay {
  public:
-  void assign_entry(const MapEntry& entry);
+  // Appends the locations of the data that `entry` replaces to `replaced_locations`, unless null.
+  void assign_entry(const MapEntry& entry, std::vector<Location>* replaced_locations = nullptr);
 
   // Returns the location of the entry with the first block and the generation of `key`.
   std::optional<Location> find_location(const MapEntry& key) const;
+  // Returns the first block from `block` on that has an entry, or the end of kAllBlocks.
+  std::uint64_t find_next_block(std::uint64_t block) const;
   bool overlaps_range(BlockRange range) const;
   // Appends the entries of `range`, clipped to it.
   void append_entries(BlockRange range, std::vector<MapEntry>& entries) const;
@@ -34,18 +38,15 @@ class Overlay {
   std::vector<MapEntry> list_next_slice(BlockRange& remainder) const;
 
   bool is_empty() const { return generations_.empty(); }
-  std::uint64_t get_memory_bytes() const;
+  // Counts a block once for each generation that has an entry for it.
+  std::uint64_t count_blocks() const;
+  std::uint64_t count_entries() const;
+  std::uint64_t get_memory_bytes() const { return count_entries() * kBytesPerEntry; }
 
  private:
-  static constexpr std::uint64_t kBytesPerEntry = 34;  // With the B-tree's unused slots.
+  static constexpr std::uint64_t kBytesPerEntry = 19;  // With the unused slots.
 
-  struct Interval {
-    std::uint32_t first_block = 0;
-    std::uint32_t checksum = 0;
-    Location location{};
-  };
-
-  std::map<Generation, IntervalMap<Interval>, std::greater<>> generations_;
+  std::map<Generation, EntryList, std::greater<>> generations_;
 };
 
 struct OverlayContents {
