@@ -3,6 +3,7 @@
 
 #include "backend/volume/format/stripe_reader.h"
 #include "backend/volume/map/block_versions.h"
+#include "backend/volume/map/overlay.h"
 #include "backend/volume/snapshot_reader.h"
 #include "backend/volume/volume_checker.h"
 #include "fuzz_targets.h"
@@ -24,6 +25,7 @@ enum class Structure : std::uint8_t {
   kTail,
   kCommitRecord,
   kCheckpoint,
+  kRunPage,
 };
 
 std::string create_input(Structure structure, std::span<const std::byte> bytes) {
@@ -84,6 +86,20 @@ bool decode_structure(std::string_view input) {
       CHECK(!checkpoint.is_ok() ||
             decode_checkpoint(encode_checkpoint(*checkpoint), kVolumeId).is_ok());
       return checkpoint.is_ok();
+    }
+    case Structure::kRunPage: {
+      const Result<std::vector<MapEntry>> entries = decode_run_page(bytes);
+      if (entries.is_ok()) {
+        const EncodedLeaf run = encode_run_page(*entries);
+        CHECK(std::ranges::equal(*decode_run_page(run.page.get_bytes()),
+                                 std::span(*entries).first(run.entry_count)));
+        Overlay overlay;
+        for (const MapEntry& entry : *entries) {
+          overlay.assign_entry(entry);
+        }
+        CHECK(overlay.list_entries(kAllBlocks).size() == overlay.count_entries());
+      }
+      return entries.is_ok();
     }
   }
   return false;
@@ -148,6 +164,14 @@ const FakeStorage& get_initial_storage() {
     for (const std::uint64_t stride : {2U, 3U, 5U}) {
       driver.write_blocks(stride, create_changes(stride, /*is_reverted=*/stride == 3));
     }
+    // The next holder's checkpoints have runs.
+    driver.volume.reset();
+    driver.options.epoch = Epoch{2};
+    driver.options.min_merged_block_count = UINT64_MAX;
+    driver.open_volume();
+    for (const std::uint64_t stride : {1U, 7U}) {
+      driver.write_blocks(stride, {});
+    }
     driver.storage.policy.garbage_allowance = 0.1;
     return driver.storage;
   }();
@@ -161,7 +185,7 @@ bool use_volume_with_record(std::string_view input) {
     return false;
   }
   const std::span<const std::byte> bytes = std::as_bytes(std::span(input)).subspan(1);
-  VolumeDriver driver(get_initial_storage(), Epoch{2});
+  VolumeDriver driver(get_initial_storage(), Epoch{3});
   Simulator& simulator = driver.simulator;
   const StoredStripe stripe = *simulator.run_until_ready(driver.store.write_stripe(
       {kVolumeId}, {*encode_tail({.record = {bytes.begin(), bytes.end()}}, 1)}, {}));
@@ -184,7 +208,7 @@ bool use_volume_with_record(std::string_view input) {
 }
 
 std::vector<std::string> create_record_inputs() {
-  VolumeDriver driver(get_initial_storage(), Epoch{2});
+  VolumeDriver driver(get_initial_storage(), Epoch{3});
   const auto read_record = [&driver](const std::optional<StoredStripe>& stripe) {
     return driver.simulator.run_until_ready(read_tail(driver.store, stripe->pointer, {}))->record;
   };
@@ -214,10 +238,11 @@ std::vector<std::string> create_structure_inputs() {
         add_input(Structure::kLeaf, bytes.first(900));
         add_input(Structure::kIndexPage, bytes.first(24));
         add_input(Structure::kBitmapPage, bytes.first(1400));
+        add_input(Structure::kRunPage, bytes.first(900));
       }
     }
   }
-  for (char structure = 0; structure <= static_cast<char>(Structure::kCheckpoint); ++structure) {
+  for (char structure = 0; structure <= static_cast<char>(Structure::kRunPage); ++structure) {
     CHECK(std::ranges::any_of(inputs, [=](const auto& input) { return input[0] == structure; }));
   }
   return inputs;

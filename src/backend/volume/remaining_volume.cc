@@ -69,11 +69,16 @@ class OpenRemainingVolume final : public ReadOnlyVolume {
     Result<std::shared_ptr<MapTree>> tree =
         co_await read_tree(context_, parts_.checkpoint,
                            find_checkpoint_generation(context_.root, parts_.chain.records));
-    CO_RETURN_IF_ERROR(tree);
-    context_.tree = *std::move(tree);
-    if (const std::size_t count = context_.tree->lost_index_pages.size();
-        count > 0 && count == context_.tree->index_pages.size()) {
+    if (is_loss(tree.get_status())) {
+      COUNT_PROBE("stripe_volume.lost_run_salvaged");
       replace_tree_by_summaries();
+    } else {
+      CO_RETURN_IF_ERROR(tree);
+      context_.tree = *std::move(tree);
+      if (const std::size_t count = context_.tree->lost_index_pages.size();
+          count > 0 && count == context_.tree->index_pages.size()) {
+        replace_tree_by_summaries();
+      }
     }
     add_stripe_pointers(context_, parts_);
     context_.set_catalog(std::make_shared<proto::SnapshotCatalog>(derive_catalog(parts_)));
@@ -169,7 +174,8 @@ class OpenRemainingVolume final : public ReadOnlyVolume {
     parts_.chain.records.insert(parts_.chain.records.begin(),
                                 make_checkpoint_record(parts_.checkpoint));
     has_lost_part_ = true;
-    context_.tree = std::make_shared<MapTree>(MapTree{.catalog = context_.tree->catalog});
+    context_.tree = std::make_shared<MapTree>(
+        MapTree{.catalog = std::make_shared<proto::SnapshotCatalog>(parts_.checkpoint.catalog)});
   }
 
   GenerationSet list_generations() const {

@@ -27,6 +27,9 @@ struct VolumeOptions {
   std::uint32_t stripe_data_page_count = 1024;
   // The period over which a volume counts as idle, and the longest delay of a checkpoint.
   Duration idle_interval = std::chrono::minutes(5);
+  // Fewer changed blocks stay in runs instead of being merged into the map's leaves. Simulations
+  // raise it, to reach runs with a small map.
+  std::uint64_t min_merged_block_count = 0;
 };
 
 // What a completed commit states.
@@ -45,12 +48,13 @@ struct MapDigest {
 };
 
 struct VolumeUsage {
-  // Of guest blocks. A block that was overwritten or discarded counts until the next checkpoint.
+  // Of guest blocks. A block that was overwritten or discarded counts until the next merge of the
+  // map's leaves.
   std::uint64_t live_bytes = 0;
   std::uint64_t stored_bytes = 0;  // Of all pages of the live stripes.
   std::uint64_t raw_bytes = 0;     // The same with parity and padding.
   std::uint64_t stripe_count = 0;
-  // The part of live_bytes that only snapshots see, as of the last checkpoint.
+  // The part of live_bytes that only snapshots see, as of the last merge.
   std::uint64_t snapshot_bytes = 0;
   bool is_known = false;  // False until the map is loaded.
   // The garbage far exceeds that of an idle volume, and collect_before_release() would leave it.

@@ -99,10 +99,13 @@ void VolumeContext::set_catalog(std::shared_ptr<const proto::SnapshotCatalog> ne
 }
 
 void VolumeContext::update_memory_usage() {
-  memory.set_index_usage(committed.get_memory_bytes(),
+  // No checkpoint frees the runs of a reader, which has no epoch.
+  const std::uint64_t run_bytes =
+      tree && tree->has_runs() && options.epoch != Epoch{0} ? tree->deferred.get_memory_bytes() : 0;
+  memory.set_index_usage(committed.get_memory_bytes() + run_bytes,
                          staged.get_memory_bytes() + sealed.get_memory_bytes() +
                              frozen.get_memory_bytes() + stripes.get_memory_bytes() +
-                             (tree ? tree->get_memory_bytes() : 0));
+                             (tree ? tree->get_memory_bytes() : 0) - run_bytes);
 }
 
 std::uint64_t VolumeContext::count_replayed_entries() const {

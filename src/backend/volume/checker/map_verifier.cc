@@ -22,19 +22,16 @@ class MapVerifier {
 
   Future<Result<std::map<Ordinal, StripeReferences>>> verify_entries() {
     for (const MapEntry& entry : checkpoint_.deferred_entries) {
-      add_checkpoint_entry(entry);
       add_change(entry);
     }
+    Status status = co_await replay_runs();
+    CO_RETURN_IF_ERROR(status);
+    visit_changes(&MapVerifier::add_checkpoint_entry);
     for (const CommitRecord& record : catalog_.records) {
-      const Status status = co_await replay_record(record);
+      status = co_await replay_record(record);
       CO_RETURN_IF_ERROR(status);
     }
-    for (const auto& [generation, intervals] : changes_) {
-      for (auto [last_block, entry] : intervals) {
-        entry.block_count = last_block - entry.first_block + 1;
-        add_current_entry(entry);
-      }
-    }
+    visit_changes(&MapVerifier::add_current_entry);
     verify_snapshots();
     co_await visit_pages(checkpoint_.index_pages, &MapVerifier::verify_index_page);
     co_await visit_pages(leaves_, &MapVerifier::verify_leaf);
@@ -55,6 +52,33 @@ class MapVerifier {
 
   void add_change(const MapEntry& entry) {
     assign_range(changes_[entry.generation], entry.get_range(), entry);
+  }
+
+  void visit_changes(void (MapVerifier::*visit_entry)(const MapEntry&)) {
+    for (const auto& [generation, intervals] : changes_) {
+      for (auto [last_block, entry] : intervals) {
+        entry.block_count = last_block - entry.first_block + 1;
+        (this->*visit_entry)(entry);
+      }
+    }
+  }
+
+  // Without a page of a run, any entry of the leaves may be stale, so that is an error.
+  Future<Status> replay_runs() {
+    const std::span<const PageReference> pages = checkpoint_.run_pages;
+    for (std::size_t first = 0; first < pages.size(); first += kMaxPageReadCount) {
+      const std::vector<Result<Buffer>> buffers =
+          co_await read_runs(store_, create_requests(pages.subspan(first)), Traffic::kBackground);
+      for (const Result<Buffer>& buffer : buffers) {
+        CO_RETURN_IF_ERROR(buffer);
+        const Result<std::vector<MapEntry>> entries = decode_run_page(buffer->get_bytes());
+        CO_RETURN_IF_ERROR(entries);
+        for (const MapEntry& entry : *entries) {
+          add_change(entry);
+        }
+      }
+    }
+    co_return Status{};
   }
 
   // A tombstone trusts the root's counts (B10), and a write must not reach a snapshot (B9).
@@ -103,11 +127,7 @@ class MapVerifier {
 
   Future<> visit_pages(std::span<const PageReference> pages, PageVerifier verify_page) {
     for (std::size_t first = 0; first < pages.size(); first += kMaxPageReadCount) {
-      std::vector<RunRequest> requests;
-      for (const PageReference& page :
-           pages.subspan(first, std::min(kMaxPageReadCount, pages.size() - first))) {
-        requests.push_back(create_request(page));
-      }
+      const std::vector<RunRequest> requests = create_requests(pages.subspan(first));
       const std::vector<Result<Buffer>> buffers =
           co_await read_runs(store_, requests, Traffic::kBackground);
       for (std::size_t offset = 0; offset < buffers.size(); ++offset) {
@@ -126,6 +146,15 @@ class MapVerifier {
         }
       }
     }
+  }
+
+  // For the first kMaxPageReadCount of `pages`.
+  std::vector<RunRequest> create_requests(std::span<const PageReference> pages) {
+    std::vector<RunRequest> requests;
+    for (const PageReference& page : pages.first(std::min(kMaxPageReadCount, pages.size()))) {
+      requests.push_back(create_request(page));
+    }
+    return requests;
   }
 
   RunRequest create_request(const PageReference& page) {

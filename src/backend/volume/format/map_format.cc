@@ -5,7 +5,7 @@
 namespace twinblk::stripe {
 namespace {
 
-enum class PageType : std::uint8_t { kLeaf = 1, kIndex = 2, kBitmap = 3 };
+enum class PageType : std::uint8_t { kLeaf = 1, kIndex = 2, kBitmap = 3, kRun = 4 };
 
 // The low bits of a run's header. The other bits are its block count.
 constexpr std::uint64_t kHasGap = 1;
@@ -39,7 +39,7 @@ Buffer finish_page(ByteWriter& writer) {
 ByteReader open_page(std::span<const std::byte> page, PageType type) {
   ByteReader reader(page);
   const std::uint64_t actual_type = reader.read_varint();
-  reader.require_support(actual_type <= to_integer(PageType::kBitmap));
+  reader.require_support(actual_type <= to_integer(PageType::kRun));
   reader.require_condition(actual_type == to_integer(type));
   return reader;
 }
@@ -267,6 +267,12 @@ EncodedLeaf encode_leaf(std::span<const MapEntry> entries, std::size_t size_limi
   return {finish_page(writer), entry_count};
 }
 
+EncodedLeaf encode_run_page(std::span<const MapEntry> entries) {
+  ByteWriter writer = start_page(PageType::kRun);
+  const std::size_t entry_count = write_entries(writer, entries, kBlockSize);
+  return {finish_page(writer), entry_count};
+}
+
 Buffer encode_index_page(std::span<const PageReference> leaves) {
   ByteWriter writer = start_page(PageType::kIndex);
   write_references(writer, leaves);
@@ -309,6 +315,13 @@ Result<std::vector<LiveBitmap>> decode_bitmap_page(std::span<const std::byte> pa
   }
   RETURN_IF_ERROR(reader.get_status("bitmap page"));
   return bitmaps;
+}
+
+Result<std::vector<MapEntry>> decode_run_page(std::span<const std::byte> page) {
+  ByteReader reader = open_page(page, PageType::kRun);
+  std::vector<MapEntry> entries = read_entries(reader);
+  RETURN_IF_ERROR(reader.get_status("run page"));
+  return entries;
 }
 
 Buffer pad_to_pages(std::span<const std::byte> bytes) {

@@ -160,6 +160,8 @@ struct EncodedLeaf {
 // Encodes the longest prefix of `entries` that fits in `size_limit`, which is from 64 bytes to a
 // page.
 EncodedLeaf encode_leaf(std::span<const MapEntry> entries, std::size_t size_limit);
+// The same for a full page and entries in any order.
+EncodedLeaf encode_run_page(std::span<const MapEntry> entries);
 Buffer encode_index_page(std::span<const PageReference> leaves);
 Buffer encode_bitmap_page(std::span<const LiveBitmap> bitmaps);
 
@@ -168,6 +170,8 @@ Result<std::vector<MapEntry>> decode_leaf(std::span<const std::byte> page,
                                           BlockRange filter = kAllBlocks);
 Result<std::vector<PageReference>> decode_index_page(std::span<const std::byte> page);
 Result<std::vector<LiveBitmap>> decode_bitmap_page(std::span<const std::byte> page);
+// It fails likewise. An entry replaces the earlier ones of its generation.
+Result<std::vector<MapEntry>> decode_run_page(std::span<const std::byte> page);
 
 // Returns `bytes`, followed by zeroes up to a multiple of kBlockSize.
 Buffer pad_to_pages(std::span<const std::byte> bytes);

@@ -11,6 +11,8 @@ namespace {
 
 enum class RecordType : std::uint8_t { kCommit = 1, kCheckpoint = 2 };
 
+constexpr std::uint64_t kRunFeature = 1;  // Of a checkpoint.
+
 constexpr std::uint32_t kTailMagic = 0x4c494154;  // "TAIL"
 constexpr std::uint16_t kTailVersion = 1;
 constexpr std::size_t kFixedFooterSize = 12;
@@ -92,18 +94,20 @@ PageBitmap read_applied_pages(ByteReader& reader) {
   return header == 0 ? read_bitmap(reader) : PageBitmap::create_full(header - 1);
 }
 
-ByteWriter start_record(RecordType type) {
+ByteWriter start_record(RecordType type, std::uint64_t features) {
   ByteWriter writer;
   writer.write_varint(to_integer(type));
-  writer.write_varint(0);  // The feature flags.
+  writer.write_varint(features);
   return writer;
 }
 
-ByteReader open_record(std::span<const std::byte> bytes, RecordType type) {
-  ByteReader reader(bytes);
+// Returns the record's features.
+std::uint64_t read_record_header(ByteReader& reader, RecordType type,
+                                 std::uint64_t supported_features) {
   reader.require_condition(reader.read_varint() == to_integer(type));
-  reader.require_support(reader.read_varint() == 0);
-  return reader;
+  const std::uint64_t features = reader.read_varint();
+  reader.require_support((features & ~supported_features) == 0);
+  return features;
 }
 
 void write_message(ByteWriter& writer, const google::protobuf::MessageLite& message) {
@@ -238,7 +242,7 @@ Result<StripeTail> decode_tail_payload(std::span<const std::byte> payload, Volum
 }
 
 Bytes encode_commit_record(const CommitRecord& record) {
-  ByteWriter writer = start_record(RecordType::kCommit);
+  ByteWriter writer = start_record(RecordType::kCommit, /*features=*/0);
   writer.write_varint(record.number);
   StripeDescriptor previous;
   writer.write_varint(record.predecessor ? 1 : 0);
@@ -263,7 +267,8 @@ Bytes encode_commit_record(const CommitRecord& record) {
 }
 
 Result<CommitRecord> decode_commit_record(std::span<const std::byte> bytes, VolumeId volume_id) {
-  ByteReader reader = open_record(bytes, RecordType::kCommit);
+  ByteReader reader(bytes);
+  read_record_header(reader, RecordType::kCommit, /*supported_features=*/0);
   CommitRecord record{.number = reader.read_varint()};
   StripeDescriptor previous{.stored = {.pointer = {.id = {volume_id}}}};
   if (reader.read_varint(1) == 1) {
@@ -290,7 +295,8 @@ Result<CommitRecord> decode_commit_record(std::span<const std::byte> bytes, Volu
 }
 
 Bytes encode_checkpoint(const Checkpoint& checkpoint) {
-  ByteWriter writer = start_record(RecordType::kCheckpoint);
+  const bool has_runs = !checkpoint.run_pages.empty();
+  ByteWriter writer = start_record(RecordType::kCheckpoint, has_runs ? kRunFeature : 0);
   writer.write_varint(checkpoint.record_number);
   writer.write_varint(to_integer(checkpoint.watermark.epoch));
   writer.write_fixed(to_integer(checkpoint.watermark.writer_id));
@@ -304,11 +310,15 @@ Bytes encode_checkpoint(const Checkpoint& checkpoint) {
   write_references(writer, checkpoint.bitmap_pages);
   write_entries(writer, checkpoint.deferred_entries);
   write_message(writer, checkpoint.catalog);
+  if (has_runs) {
+    write_references(writer, checkpoint.run_pages);
+  }
   return writer.take_bytes();
 }
 
 Result<Checkpoint> decode_checkpoint(std::span<const std::byte> bytes, VolumeId volume_id) {
-  ByteReader reader = open_record(bytes, RecordType::kCheckpoint);
+  ByteReader reader(bytes);
+  const std::uint64_t features = read_record_header(reader, RecordType::kCheckpoint, kRunFeature);
   Checkpoint checkpoint{
       .record_number = reader.read_varint(),
       .watermark = {Epoch{reader.read_varint()}, WriterId{reader.read_fixed<std::uint64_t>()},
@@ -322,6 +332,10 @@ Result<Checkpoint> decode_checkpoint(std::span<const std::byte> bytes, VolumeId 
   checkpoint.bitmap_pages = read_references(reader);
   checkpoint.deferred_entries = read_entries(reader);
   read_message(reader, checkpoint.catalog);
+  if ((features & kRunFeature) != 0) {
+    checkpoint.run_pages = read_references(reader);
+    reader.require_condition(!checkpoint.run_pages.empty() && checkpoint.deferred_entries.empty());
+  }
   reader.require_condition(reader.is_at_end() && is_valid_catalog(checkpoint.catalog));
   RETURN_IF_ERROR(reader.get_status("checkpoint"));
   return checkpoint;

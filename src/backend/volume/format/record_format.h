@@ -66,6 +66,9 @@ struct Checkpoint {
   // Changes to leaves that were unreadable. They take precedence over the leaves.
   std::vector<MapEntry> deferred_entries;
   proto::SnapshotCatalog catalog;
+  // The changes since the last merge of the leaves, oldest first. They take precedence likewise,
+  // and exclude deferred entries.
+  std::vector<PageReference> run_pages;
 };
 
 // The end of a tail's last page.

@@ -4,14 +4,21 @@
 #include <utility>
 
 #include "backend/volume/maintenance/leaf_merger.h"
+#include "backend/volume/maintenance/merge_policy.h"
+#include "backend/volume/maintenance/run_writer.h"
 #include "base/probe.h"
 
 namespace twinblk::stripe {
 namespace {
 
 constexpr std::size_t kMaxUndersizedMapStripeCount = 3;
+// The runs are rewritten as one when there are this many, or when their pages have fewer current
+// entries than this on average, which is about half of a page.
+constexpr std::size_t kMaxRunCount = 8;
+constexpr std::size_t kMinEntriesPerRunPage = 160;
 
 using PageCounts = absl::flat_hash_map<Ordinal, std::uint32_t>;
+using PageLists = std::array<const std::vector<PageReference>*, 4>;  // Each may be null.
 
 // The sorted items of resident pages: leaf references or live bitmaps.
 struct PagedItems {
@@ -25,31 +32,75 @@ class Checkpointer {
  public:
   explicit Checkpointer(VolumeContext& context) : context_(context) {}
 
-  Future<Status> write_and_publish() {
+  Future<Status> write_and_publish(bool is_idle) {
+    // The frozen overlay no longer counts for it.
+    const bool is_memory_needed = context_.memory.is_checkpoint_needed();
     co_await freeze_overlay();
     StripeBatch batch(context_, StripeBatch::Contents::kMapPages);
-    co_await choose_sparse_stripes();
-    MergedLeaves merged = co_await merge_leaves(context_, batch, *tree_->catalog, sparse_stripes_);
-    tree_->leaves = std::move(merged.leaves);
-    tree_->deferred = std::move(merged.deferred);
-    co_await write_index_pages(batch, std::move(merged.changed_keys));
+    bool should_merge = is_memory_needed;
+    if (!should_merge) {
+      should_merge = co_await should_merge_leaves(context_, *tree_->catalog, is_idle);
+    }
+    Future<> update = should_merge ? merge_changes(batch) : defer_changes(batch);
+    co_await update;
+    tree_->summarize_leaves();
     co_await write_bitmap_pages(batch);
     batch.close_stripe();
     co_await batch.wait_for_writes();
     co_await list_live_stripes(batch);
     checkpoint_.index_pages = tree_->index_pages;
     checkpoint_.bitmap_pages = tree_->bitmap_pages;
-    checkpoint_.deferred_entries = tree_->deferred.list_entries(kAllBlocks);
+    checkpoint_.run_pages = tree_->run_pages;
     Result<std::vector<StoredStripe>> stripes =
         co_await write_record(context_, encode_checkpoint(checkpoint_), Traffic::kBackground);
     CO_RETURN_IF_ERROR(stripes);
     const Status status = co_await publish_checkpoint(batch, std::move(*stripes));
     CO_RETURN_IF_ERROR(status);
-    co_await evict_leaves(merged.replaced_pages);
+    co_await evict_leaves(replaced_leaf_pages_);
     co_return Status{};
   }
 
  private:
+  Future<> merge_changes(StripeBatch& batch) {
+    const PageCounts counts = co_await count_map_pages(PageLists{
+        &context_.tree->leaves, &context_.tree->index_pages, &context_.tree->bitmap_pages});
+    choose_sparse_stripes(counts);
+    MergedLeaves merged = co_await merge_leaves(context_, batch, *tree_->catalog, sparse_stripes_);
+    tree_->leaves = std::move(merged.leaves);
+    tree_->deferred = std::move(merged.deferred);
+    checkpoint_.deferred_entries = tree_->deferred.list_entries(kAllBlocks);
+    replaced_leaf_pages_ = std::move(merged.replaced_pages);
+    co_await write_index_pages(batch, std::move(merged.changed_keys));
+  }
+
+  // Keeps the leaves and the index pages, and adds a run.
+  Future<> defer_changes(StripeBatch& batch) {
+    COUNT_PROBE("stripe_volume.checkpoint_with_runs");
+    const MapTree& previous = *context_.tree;
+    tree_->leaves = previous.leaves;
+    tree_->index_pages = previous.index_pages;
+    tree_->deferred = co_await defer_frozen_entries(context_);
+    const PageCounts run_counts = co_await count_map_pages(PageLists{&previous.run_pages});
+    const std::size_t page_count = previous.run_pages.size();
+    // Each run has at most one stripe that is not full.
+    if (run_counts.size() < page_count / context_.options.stripe_data_page_count + kMaxRunCount &&
+        page_count < tree_->deferred.count_entries() / kMinEntriesPerRunPage + kMaxRunCount) {
+      tree_->run_pages = previous.run_pages;
+      co_await write_run(context_.loop, context_.frozen, batch, tree_->run_pages);
+      co_return;
+    }
+    COUNT_PROBE("stripe_volume.runs_rewritten");
+    co_await write_run(context_.loop, tree_->deferred, batch, tree_->run_pages);
+    // The bitmap pages that share stripes with the old runs move too.
+    PageCounts counts = co_await count_map_pages(PageLists{&previous.bitmap_pages});
+    const PageCounts leaf_counts =
+        co_await count_map_pages(PageLists{&previous.leaves, &previous.index_pages});
+    for (const auto& [ordinal, count] : leaf_counts) {
+      counts.erase(ordinal);
+    }
+    choose_sparse_stripes(counts);
+  }
+
   Future<> evict_leaves(std::span<const Location> pages) {
     for (std::size_t index = 0; index < pages.size(); ++index) {
       context_.memory.erase_leaf(pages[index]);
@@ -76,11 +127,10 @@ class Checkpointer {
     context_.has_uncovered_stripes = false;
   }
 
-  Future<PageCounts> count_map_pages(const MapTree& tree) {
+  Future<PageCounts> count_map_pages(PageLists lists) {
     PageCounts counts;
-    const std::array lists = {&tree.leaves, &tree.index_pages, &tree.bitmap_pages};
     for (const std::vector<PageReference>* pages : lists) {
-      for (std::size_t index = 0; index < pages->size(); ++index) {
+      for (std::size_t index = 0; pages != nullptr && index < pages->size(); ++index) {
         ++counts[get_ordinal((*pages)[index].location)];
         if (index % (16 * kSliceLength) == 0) {
           co_await context_.loop.yield_to_requests();
@@ -90,9 +140,8 @@ class Checkpointer {
     co_return std::move(counts);
   }
 
-  // Chooses the map stripes whose remaining pages are copied.
-  Future<> choose_sparse_stripes() {
-    const PageCounts counts = co_await count_map_pages(*context_.tree);
+  // Chooses the map stripes whose remaining pages, which `counts` has, are copied.
+  void choose_sparse_stripes(const PageCounts& counts) {
     std::vector<Ordinal> undersized;
     for (const auto& [ordinal, count] : counts) {
       const LiveStripe* stripe = context_.stripes.find_stripe(ordinal);
@@ -156,7 +205,6 @@ class Checkpointer {
     PagedItems items{.changed_keys = std::move(changed_keys), .page_capacity = kIndexPageCapacity};
     for (const PageReference& leaf : tree_->leaves) {
       items.keys.push_back(leaf.first_key);
-      tree_->snapshot_block_count += leaf.summary.snapshot_block_count;
       if (leaf.summary != LeafSummary{}) {
         items.page_capacity = kSummarizedIndexPageCapacity;
       }
@@ -214,7 +262,8 @@ class Checkpointer {
   }
 
   Future<> list_live_stripes(const StripeBatch& batch) {
-    const PageCounts map_page_counts = co_await count_map_pages(*tree_);
+    const PageCounts map_page_counts = co_await count_map_pages(
+        PageLists{&tree_->leaves, &tree_->index_pages, &tree_->bitmap_pages, &tree_->run_pages});
     std::vector<StripeDescriptor>& live = checkpoint_.live_stripes;
     const auto add_stripe = [&](const LiveStripe& stripe) {
       if (stripe.record_number > checkpoint_.record_number) {
@@ -266,8 +315,15 @@ class Checkpointer {
     // The new bitmap pages already omit them.
     context_.stripes.take_removed_ordinals();
     context_.update_memory_usage();
-    context_.garbage.record_checkpoint(start_live_count_, context_.count_replayed_entries(),
-                                       context_.store.get_policy().garbage_allowance);
+    // The live pages are exact only after a merge.
+    if (const bool has_runs = context_.tree->has_runs();
+        !std::exchange(context_.has_written_checkpoint, true) || !has_runs) {
+      context_.garbage.record_checkpoint(
+          start_live_count_,
+          context_.count_replayed_entries() +
+              (has_runs ? context_.tree->deferred.count_entries() : 0),
+          context_.store.get_policy().garbage_allowance);
+    }
     COUNT_PROBE("stripe_volume.checkpoint");
     co_return Status{};
   }
@@ -278,14 +334,15 @@ class Checkpointer {
   std::uint64_t start_live_count_ = 0;
   std::shared_ptr<MapTree> tree_ = std::make_shared<MapTree>();
   absl::flat_hash_set<Ordinal> sparse_stripes_;
+  std::vector<Location> replaced_leaf_pages_;
   std::vector<Ordinal> dead_stripes_;
 };
 
 }  // namespace
 
-Future<Status> write_checkpoint(VolumeContext& context) {
+Future<Status> write_checkpoint(VolumeContext& context, bool is_idle) {
   Checkpointer checkpointer(context);
-  co_return co_await checkpointer.write_and_publish();
+  co_return co_await checkpointer.write_and_publish(is_idle);
 }
 
 }  // namespace twinblk::stripe

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "backend/volume/maintenance/checkpointer.h"
+#include "backend/volume/maintenance/merge_policy.h"
 #include "backend/volume/maintenance/stripe_deleter.h"
 #include "backend/volume/map_loader.h"
 #include "base/probe.h"
@@ -172,7 +173,7 @@ Future<bool> MaintenanceScheduler::run_step() {
   }
   checkpoint_time_ = context_.loop.get_time();
   checkpoint_sequence_ = Sequence{context_.root.destaged_sequence()};
-  const Status status = co_await write_checkpoint(context_);
+  const Status status = co_await write_checkpoint(context_, is_idle());
   has_own_checkpoint_ = status.is_ok();
   was_last_step_checkpoint_ = true;
   co_return true;
@@ -310,7 +311,7 @@ bool MaintenanceScheduler::is_checkpoint_urgent() const {
           context_.store.get_policy().is_full) ||
          (record_count >= kMinUndersizedRecordCount &&
           context_.count_undersized_stripes() >= kCheckpointUndersizedCount) ||
-         context_.memory.is_checkpoint_needed();
+         context_.memory.is_checkpoint_needed() || is_merge_due(context_, is_idle());
 }
 
 bool MaintenanceScheduler::is_checkpoint_due() const {

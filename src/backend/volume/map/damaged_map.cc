@@ -67,7 +67,16 @@ Future<Status> load_parts(VolumeContext& context, std::uint64_t snapshot_id) {
   const proto::SnapshotCatalog preceding_catalog =
       co_await add_preceding_records(context, snapshot_id, *parts);
   const proto::Root& root = context.root;
-  const auto& [checkpoint, is_checkpoint_lost, chain] = *parts;
+  auto& [checkpoint, is_checkpoint_lost, chain] = *parts;
+  Result<std::shared_ptr<MapTree>> tree =
+      co_await read_tree(context, checkpoint, find_checkpoint_generation(root, chain.records));
+  // Without a page of its runs, no entry of the checkpoint is known to be current.
+  if (is_loss(tree.get_status())) {
+    is_checkpoint_lost = true;
+    tree =
+        std::make_shared<MapTree>(MapTree{.catalog = std::make_shared<proto::SnapshotCatalog>()});
+  }
+  CO_RETURN_IF_ERROR(tree);
   Overlay base;
   if (is_checkpoint_lost) {
     base.assign_entry(
@@ -77,9 +86,6 @@ Future<Status> load_parts(VolumeContext& context, std::uint64_t snapshot_id) {
   if (!is_loss(entries.status)) {
     CO_RETURN_IF_ERROR(entries.status);
   }
-  Result<std::shared_ptr<MapTree>> tree =
-      co_await read_tree(context, checkpoint, find_checkpoint_generation(root, chain.records));
-  CO_RETURN_IF_ERROR(tree);
 
   const auto catalog = std::make_shared<proto::SnapshotCatalog>(derive_catalog(*parts));
   const Generation inexact_generation =

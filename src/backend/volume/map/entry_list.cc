@@ -34,6 +34,23 @@ const EntryList::Item* EntryList::find_item(std::uint64_t block) const {
   return found;
 }
 
+Future<> EntryList::copy_from(EventLoop& loop, const EntryList& source) {
+  constexpr std::size_t kChunksPerSlice = 32;
+  chunks_.clear();
+  for (auto chunk = source.chunks_.begin(); chunk != source.chunks_.end(); ++chunk) {
+    // The copy has room for a few changes.
+    Chunk& items = chunks_.emplace_hint(chunks_.end(), chunk->first, Chunk())->second;
+    items.reserve(std::min(chunk->second.size() + kChunkSizeStep / 2, kMaxChunkSize));
+    items = chunk->second;
+    if (chunks_.size() % kChunksPerSlice == 0) {
+      co_await loop.yield_to_requests();
+    }
+  }
+  item_count_ = source.item_count_;
+  block_count_ = source.block_count_;
+  may_have_ranges_ = source.may_have_ranges_;
+}
+
 void EntryList::insert_item(ChunkMap::iterator chunk, std::size_t index, Item item) {
   ++item_count_;
   Chunk& items = chunk->second;

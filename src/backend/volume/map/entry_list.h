@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "backend/volume/format/map_format.h"
+#include "io/loop/event_loop.h"
 
 namespace twinblk::stripe {
 
@@ -49,6 +50,9 @@ class EntryList {
       }
     }
   }
+
+  // Replaces the contents with those of `source`, which stays unchanged meanwhile.
+  Future<> copy_from(EventLoop& loop, const EntryList& source);
 
   std::uint64_t get_item_count() const { return item_count_; }
   std::uint64_t get_block_count() const { return block_count_; }

@@ -149,8 +149,9 @@ Future<Result<std::shared_ptr<MapTree>>> read_tree(VolumeContext& context,
       map_stripes.add_pointer(stripe.ordinal, stripe.stored.pointer, stripe.key_id);
     }
   }
-  auto tree = std::make_shared<MapTree>(
-      MapTree{.index_pages = checkpoint.index_pages, .bitmap_pages = checkpoint.bitmap_pages});
+  auto tree = std::make_shared<MapTree>(MapTree{.index_pages = checkpoint.index_pages,
+                                                .bitmap_pages = checkpoint.bitmap_pages,
+                                                .run_pages = checkpoint.run_pages});
   const auto add_leaves = [&](std::size_t index, const Result<Buffer>& page) -> Status {
     const Result<std::vector<PageReference>> leaves =
         page.is_ok() ? decode_index_page(page->get_bytes()) : page.get_status();
@@ -171,7 +172,7 @@ Future<Result<std::shared_ptr<MapTree>>> read_tree(VolumeContext& context,
   };
   Future<Status> visit = visit_map_pages(context, map_stripes, checkpoint.index_pages,
                                          Traffic::kGuestRead, add_leaves);
-  const Status status = co_await visit;
+  Status status = co_await visit;
   CO_RETURN_IF_ERROR(status);
   if (std::ranges::adjacent_find(tree->leaves, std::greater_equal(), &PageReference::first_key) !=
       tree->leaves.end()) {
@@ -179,12 +180,23 @@ Future<Result<std::shared_ptr<MapTree>>> read_tree(VolumeContext& context,
                          context.options.volume_id);
   }
   tree->catalog = std::make_shared<proto::SnapshotCatalog>(checkpoint.catalog);
-  for (const PageReference& leaf : tree->leaves) {
-    tree->snapshot_block_count += leaf.summary.snapshot_block_count;
-  }
+  tree->summarize_leaves();
   for (const MapEntry& entry : checkpoint.deferred_entries) {
     tree->deferred.assign_entry(entry);
   }
+  const auto add_run_page = [&tree](std::size_t /*index*/, const Result<Buffer>& page) -> Status {
+    RETURN_IF_ERROR(page);
+    const Result<std::vector<MapEntry>> entries = decode_run_page(page->get_bytes());
+    RETURN_IF_ERROR(entries);
+    for (const MapEntry& entry : *entries) {
+      tree->deferred.assign_entry(entry);
+    }
+    return {};
+  };
+  visit = visit_map_pages(context, map_stripes, checkpoint.run_pages, Traffic::kGuestRead,
+                          add_run_page);
+  status = co_await visit;
+  CO_RETURN_IF_ERROR(status);
   co_return std::move(tree);
 }
 

@@ -54,7 +54,8 @@ Future<Status> visit_map_pages(
     Traffic traffic, std::function<Status(std::size_t index, const Result<Buffer>&)> visit_page);
 
 // A lost index page is an error unless `lost_page_generation` is set. That is the open generation
-// at the checkpoint, or a higher one.
+// at the checkpoint, or a higher one. A lost page of a run is always an error, since any block may
+// then be stale.
 Future<Result<std::shared_ptr<MapTree>>> read_tree(VolumeContext& context,
                                                    const Checkpoint& checkpoint,
                                                    std::optional<Generation> lost_page_generation);

@@ -25,10 +25,22 @@ struct MapTree {
   // Those of index_pages that are unreadable. Each is also in `leaves`, where it stands for its
   // leaves as one that cannot be decoded.
   std::vector<Location> lost_index_pages;
-  Overlay deferred;  // Changes to leaves that were unreadable.
+  // Changes that no leaf has yet: those of the runs, or those to leaves that were unreadable.
+  Overlay deferred;
+  std::vector<PageReference> run_pages;  // Oldest first.
   // The checkpoint's catalog, which needs every entry of the leaves that are not stale.
   std::shared_ptr<const proto::SnapshotCatalog> catalog;
   std::uint64_t snapshot_block_count = 0;  // The sum over the leaves' summaries.
+  bool has_stale_leaves = false;
+
+  bool has_runs() const { return !run_pages.empty(); }
+  // Computes the two fields above.
+  void summarize_leaves() {
+    for (const PageReference& leaf : leaves) {
+      snapshot_block_count += leaf.summary.snapshot_block_count;
+      has_stale_leaves |= leaf.summary.is_stale;
+    }
+  }
 
   // A leaf's index is that of its first page. Without leaves, index 0 covers every block.
   std::size_t find_leaf(std::uint64_t block) const {
@@ -55,7 +67,8 @@ struct MapTree {
     return {first, end - first};
   }
   std::uint64_t get_memory_bytes() const {
-    return (leaves.size() + index_pages.size() + bitmap_pages.size()) * sizeof(PageReference) +
+    return (leaves.size() + index_pages.size() + bitmap_pages.size() + run_pages.size()) *
+               sizeof(PageReference) +
            deferred.get_memory_bytes();
   }
 };

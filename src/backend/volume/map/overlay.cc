@@ -8,6 +8,12 @@ void Overlay::assign_entry(const MapEntry& entry, std::vector<Location>* replace
   }
 }
 
+Future<> Overlay::copy_from(EventLoop& loop, const Overlay& source) {
+  for (const auto& [generation, list] : source.generations_) {
+    co_await generations_[generation].copy_from(loop, list);
+  }
+}
+
 std::optional<Location> Overlay::find_location(const MapEntry& key) const {
   const auto list = generations_.find(key.generation);
   const EntryList::Item* item =

@@ -23,6 +23,8 @@ class Overlay {
  public:
   // Appends the locations of the data that `entry` replaces to `replaced_locations`, unless null.
   void assign_entry(const MapEntry& entry, std::vector<Location>* replaced_locations = nullptr);
+  // Requires an empty overlay. `source` stays unchanged meanwhile.
+  Future<> copy_from(EventLoop& loop, const Overlay& source);
 
   // Returns the location of the entry with the first block and the generation of `key`.
   std::optional<Location> find_location(const MapEntry& key) const;

@@ -5,6 +5,7 @@
 #include <ctime>
 
 #include "backend/volume/format/map_format.h"
+#include "backend/volume/map_loader.h"
 #include "backend/volume/tests/volume_fixture.h"
 #include "support/simulator/environment.h"
 
@@ -145,6 +146,60 @@ TEST_F(StripeCostTest, DISABLED_MeasureReplay) {
   ASSERT_TRUE(run_operation(get_volume().read({0, 1})).is_ok());
   fmt::print("cpu_ms={} device_reads={}\n", (std::clock() - start) * 1000 / CLOCKS_PER_SEC,
              storage.counters.device_read_count);
+}
+
+// Measures the checkpoints of a sequentially filled volume with TWINBLK_WRITE_COUNT uniform writes
+// before each, through the first merge of its leaves, and the load of the map before that merge.
+// journal/decisions/map-runs.md has the results.
+TEST_F(StripeCostTest, DISABLED_MeasureLargeMap) {
+  if (read_environment_integer("TWINBLK_USES_RUNS", 1) == 0) {
+    loop.get_cluster_version().set_release(Release::kVersion1);
+  }
+  const std::uint64_t write_count = read_environment_integer("TWINBLK_WRITE_COUNT", 30'000);
+  const BlockData data = BlockData::from_bytes(Buffer::allocate_zeroed(4 * kMiB));
+  for (std::uint64_t first = 0; first < block_count_; first += kMaxDataPageCount) {
+    stage_extents({{{first, kMaxDataPageCount}, data}});
+    if ((first + kMaxDataPageCount) % (1 << 20) == 0) {
+      commit_extents();
+    }
+  }
+  commit_extents();
+  simulator.run_for(2 * options.idle_interval);
+  std::uint64_t total_count = 0;
+  std::uint64_t size_bytes = 0;
+  std::clock_t checkpoint_time = 0;
+  std::clock_t max_load_time = 0;
+  for (bool has_runs = true; has_runs; total_count += write_count) {
+    absl::btree_set<std::uint64_t> indexes;
+    while (indexes.size() < write_count) {
+      indexes.insert(simulator.get_random().generate_below(block_count_));
+    }
+    stage_indexes(indexes);
+    simulator.run_for(std::chrono::seconds(1));
+    const std::uint64_t run_count = get_probe_count("checkpoint_with_runs");
+    const std::uint64_t checkpoint_count = get_probe_count("checkpoint");
+    storage.counters = {};
+    std::clock_t start = std::clock();
+    commit_extents();
+    simulator.run_until([&] { return get_probe_count("checkpoint") > checkpoint_count; },
+                        2 * options.idle_interval);
+    checkpoint_time += std::clock() - start;
+    // The last data stripe is written with the commit.
+    size_bytes += storage.counters.device_read_bytes + storage.counters.device_write_bytes -
+                  ErasureCode{8, 3}.get_raw_bytes(write_count % kMaxDataPageCount);
+    has_runs = get_probe_count("checkpoint_with_runs") > run_count;
+    if (total_count / write_count % 16 == 6) {
+      start = std::clock();
+      EXPECT_FALSE(*run_operation(
+          check_map_is_lost(loop, observer.store, observer.root, options, *storage.root)));
+      max_load_time = std::max(max_load_time, std::clock() - start);
+    }
+  }
+  fmt::print("writes={} bytes_per_write={} us_per_write={:.2f} max_load_ms={}\n", total_count,
+             size_bytes / total_count,
+             1e6 * static_cast<double>(checkpoint_time) / CLOCKS_PER_SEC /
+                 static_cast<double>(total_count),
+             max_load_time * 1000 / CLOCKS_PER_SEC);
 }
 
 }  // namespace

@@ -33,7 +33,7 @@ class ModelRun : public VolumeFixture {
     finish_operations();
     commit_extents();
     verify_volume();
-    release_volume();
+    release_without_runs();
     holder->anchoring = {};
     EXPECT_EQ(read_values(get_all_blocks()), current_);
     // A fenced holder could write another stripe after the sweep.
@@ -248,7 +248,7 @@ TEST(StripeVolumeModelTest, ReadsAndReplayMatchTheModelUnderFaults) {
   for (const char* event :
        {"checkpoint", "collection", "skipped_relocation", "commit_during_checkpoint",
         "failed_stripe_write", "separated_record", "divided_record", "checker_reloaded_root",
-        "checker_restarted", "test_rolled_back_root"}) {
+        "checker_restarted", "test_rolled_back_root", "checkpoint_with_runs", "runs_rewritten"}) {
     EXPECT_GT(get_probe_count(event), 0U) << event;
   }
 }

@@ -354,7 +354,7 @@ class SnapshotModelRun : public SnapshotFixture {
   void verify_released_volume(bool is_deleted) {
     fenced_commits_.clear();
     fenced_holders_.clear();
-    release_volume();
+    release_without_runs();
     sweep_stripes();
     std::vector<std::set<std::uint64_t>> versions(blocks_.count);
     std::uint64_t live_bytes = 0;
@@ -414,8 +414,9 @@ TEST(SnapshotModelTest, EveryStateMatchesTheModelUnderFaults) {
     }
     run.run_operations();
   }
-  for (const char* event : {"collection", "commit_during_checkpoint", "continued_leaf",
-                            "snapshot_reader_reloaded_root", "test_read_deleted_snapshot"}) {
+  for (const char* event :
+       {"collection", "commit_during_checkpoint", "continued_leaf", "snapshot_reader_reloaded_root",
+        "test_read_deleted_snapshot", "checkpoint_with_runs"}) {
     EXPECT_GT(get_probe_count(event), 0U) << event;
   }
 }

@@ -102,6 +102,8 @@ class VolumeFixture {
     storage.max_delay = random.generate_duration(milliseconds(0), milliseconds(10));
     storage.write_failure_probability = random.generate_bool(0.5) ? 0.1 : 0;
     storage.delete_failure_probability = random.generate_bool(0.5) ? 0.2 : 0;
+    constexpr std::array<std::uint64_t, 4> kMergedBlockCounts = {0, 300, 2000, 100'000};
+    options.min_merged_block_count = random.choose_element(kMergedBlockCounts);
     return blocks;
   }
 
@@ -158,6 +160,13 @@ class VolumeFixture {
   std::uint64_t read_value(std::uint64_t block) { return read_values({block, 1})[0]; }
   void finish_background_work() { simulator.run_for(std::chrono::seconds(10)); }
   void release_volume() { CHECK(run_operation(get_volume().collect_before_release()).is_ok()); }
+  // The usage is exact only without runs, and a nearly full cluster ends them.
+  void release_without_runs() {
+    release_volume();
+    verify_volume();
+    storage.policy.garbage_allowance = 0.1;
+    release_volume();
+  }
 
   Result<CheckReport> run_checker(CheckOptions check_options = {}) {
     return run_operation(check_volume(observer.store, observer.root, check_options));

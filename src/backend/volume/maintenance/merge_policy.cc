@@ -1,0 +1,88 @@
+#include "backend/volume/maintenance/merge_policy.h"
+
+#include <algorithm>
+
+namespace twinblk::stripe {
+namespace {
+
+// Until a merge, a block that a change replaces in a leaf counts as live. So the unmerged blocks
+// are limited to a part of the live ones.
+constexpr std::uint64_t kBusyLiveDivisor = 16;
+constexpr std::uint64_t kIdleLiveDivisor = 128;
+// The next holder loads the runs before its first read.
+constexpr std::uint64_t kMaxUnmergedBlockCount = 4'000'000;
+// A merge is cheap if it has this many blocks for each leaf, apart from an eighth of a stripe.
+constexpr std::uint64_t kCheapBlocksPerLeaf = 64;
+constexpr std::uint32_t kCheapStripeDivisor = 8;
+
+std::uint64_t count_unmerged_blocks(const VolumeContext& context) {
+  return context.frozen.count_blocks() + context.tree->deferred.count_blocks();
+}
+
+bool exceeds_block_limit(const VolumeContext& context, bool is_idle) {
+  const std::uint64_t max_count = std::min(context.stripes.get_totals().live_page_count /
+                                               (is_idle ? kIdleLiveDivisor : kBusyLiveDivisor),
+                                           kMaxUnmergedBlockCount);
+  return count_unmerged_blocks(context) >=
+         std::max(max_count, context.options.min_merged_block_count);
+}
+
+// Only a merge finds the overwritten blocks (B8), and moves leaves out of a closed group.
+bool is_space_needed(const VolumeContext& context) {
+  const StorePolicy policy = context.store.get_policy();
+  return policy.garbage_allowance <= kIdleGarbageAllowance || policy.is_full ||
+         policy.lacks_space || policy.is_exhausted || !context.closed_groups.empty();
+}
+
+// A merge retries the pages that were unreadable.
+bool has_damaged_pages(const MapTree& tree) {
+  return !tree.lost_index_pages.empty() || tree.has_stale_leaves ||
+         (!tree.has_runs() && !tree.deferred.is_empty());
+}
+
+// The leaves must have no entry that the checkpoint's catalog does not need.
+bool has_removed_state(const VolumeContext& context, const proto::SnapshotCatalog& catalog) {
+  return !list_affected_generations(*context.tree->catalog, catalog).empty() ||
+         std::ranges::any_of(context.records, &ReplayedRecord::may_remove_state);
+}
+
+Future<bool> is_merge_cheap(const VolumeContext& context) {
+  const MapTree& tree = *context.tree;
+  const std::uint64_t max_leaf_count = count_unmerged_blocks(context) / kCheapBlocksPerLeaf +
+                                       context.options.stripe_data_page_count / kCheapStripeDivisor;
+  std::uint64_t block = 0;
+  for (std::uint64_t leaf_count = 0; leaf_count <= max_leaf_count; ++leaf_count) {
+    block = std::min(context.frozen.find_next_block(block), tree.deferred.find_next_block(block));
+    if (block == kAllBlocks.count) {
+      co_return true;
+    }
+    block = tree.get_leaf_range(tree.find_leaf(block)).get_end();
+    if ((leaf_count + 1) % kSliceLength == 0) {
+      co_await context.loop.yield_to_requests();
+    }
+  }
+  co_return false;
+}
+
+}  // namespace
+
+bool is_merge_due(const VolumeContext& context, bool is_idle) {
+  return context.tree->has_runs() &&
+         (is_space_needed(context) || exceeds_block_limit(context, is_idle));
+}
+
+Future<bool> should_merge_leaves(const VolumeContext& context,
+                                 const proto::SnapshotCatalog& catalog, bool is_idle) {
+  if (!context.loop.get_cluster_version().allows(Release::kVersion2) ||
+      count_unmerged_blocks(context) == 0 || has_damaged_pages(*context.tree) ||
+      has_removed_state(context, catalog) || is_space_needed(context) ||
+      exceeds_block_limit(context, is_idle)) {
+    co_return true;
+  }
+  if (count_unmerged_blocks(context) < context.options.min_merged_block_count) {
+    co_return false;
+  }
+  co_return co_await is_merge_cheap(context);
+}
+
+}  // namespace twinblk::stripe
