@@ -161,17 +161,17 @@ const FakeStorage& get_initial_storage() {
     driver.open_volume();
     driver.write_blocks(1, {});
     driver.write_blocks(4, create_changes(1, /*is_reverted=*/false));
-    for (const std::uint64_t stride : {2U, 3U, 5U}) {
+    for (const std::uint64_t stride : {2U, 3U}) {
       driver.write_blocks(stride, create_changes(stride, /*is_reverted=*/stride == 3));
     }
-    // The next holder's checkpoints have runs.
+    driver.write_blocks(20, {});
+    // The next holder's first checkpoint has a run.
     driver.volume.reset();
     driver.options.epoch = Epoch{2};
     driver.options.min_merged_block_count = UINT64_MAX;
     driver.open_volume();
-    for (const std::uint64_t stride : {1U, 7U}) {
-      driver.write_blocks(stride, {});
-    }
+    driver.simulator.run_for(std::chrono::milliseconds(200));
+    driver.write_blocks(5, create_changes(5, /*is_reverted=*/false));
     driver.storage.policy.garbage_allowance = 0.1;
     return driver.storage;
   }();

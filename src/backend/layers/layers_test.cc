@@ -5,6 +5,7 @@
 #include "backend/api/read_only_volume.h"
 #include "backend/layers/clone_volume.h"
 #include "backend/layers/lower_layer.h"
+#include "backend/layers/written_regions.h"
 
 namespace twinblk {
 namespace {
@@ -62,6 +63,54 @@ TEST(LowerLayerTest, BlocksBeyondTheLowerLayerStayUnwritten) {
   EXPECT_FALSE(extents[0].is_zero());
   EXPECT_EQ(extents[1].range, (BlockRange{1, 2}));
   EXPECT_TRUE(extents[1].is_unwritten);
+}
+
+class WrittenRegionsTest : public testing::Test {
+ protected:
+  static constexpr std::uint64_t kSize = WrittenRegions::kRegionBlockCount;
+
+  bool check_range(BlockRange range) { return regions_.check_range_is_unwritten(range, {}); }
+
+  void load_region(std::uint64_t index, Result<WrittenRanges> written) {
+    EXPECT_FALSE(check_range({index * kSize, 1}));
+    EXPECT_TRUE(queries_.empty());
+    EXPECT_FALSE(check_range({index * kSize, 1}));
+    EXPECT_FALSE(check_range({index * kSize, 1}));
+    ASSERT_EQ(queries_.size(), 1U);
+    queries_.front().set_value(std::move(written));
+    queries_.clear();
+    run_ready_coroutines();
+  }
+
+  std::deque<Promise<Result<WrittenRanges>>> queries_;
+  WrittenRegions regions_{
+      [this](BlockRange, ReadPayer) { return queries_.emplace_back().get_future(); }};
+};
+
+TEST_F(WrittenRegionsTest, OnlyLoadedBlocksWithoutDataOrZeroesAreUnwritten) {
+  load_region(1, WrittenRanges{.allocated = {{kSize + 5, 2}}, .zeroed = {{kSize + 10, 1}}});
+  load_region(2, WrittenRanges{});
+  EXPECT_TRUE(check_range({kSize, 5}));
+  EXPECT_FALSE(check_range({kSize, 6}));
+  EXPECT_TRUE(check_range({kSize + 7, 3}));
+  EXPECT_FALSE(check_range({kSize + 10, 1}));
+  EXPECT_TRUE(check_range({kSize + 11, 2 * kSize - 11}));
+  EXPECT_FALSE(check_range({kSize + 11, 2 * kSize - 10}));
+}
+
+TEST_F(WrittenRegionsTest, RegionThatCannotBeListedCountsAsWritten) {
+  load_region(0, Status(ErrorCode::kUnavailable, "no drive answers"));
+  EXPECT_FALSE(check_range({7, 1}));
+}
+
+TEST_F(WrittenRegionsTest, RegionsAndLoadsAreLimited) {
+  load_region(0, WrittenRanges{});
+  for (std::uint64_t index = 1; index <= WrittenRegions::kMaxRegionCount; ++index) {
+    check_range({index * kSize, 1});
+    check_range({index * kSize, 1});
+  }
+  EXPECT_EQ(queries_.size(), WrittenRegions::kMaxLoadCount);
+  EXPECT_FALSE(check_range({0, 1}));
 }
 
 class CloneVolumeTest : public testing::Test {

@@ -7,6 +7,7 @@
 
 #include "backend/client/store_pacer.h"
 #include "backend/layers/lower_layer.h"
+#include "backend/layers/written_regions.h"
 #include "backend/root/root_client.h"
 #include "backend/volume/snapshot_reader.h"
 #include "base/backoff.h"
@@ -143,7 +144,13 @@ class SnapshotLayers final : public PayerVolume {
   Future<Status> renew_access() override { return renewal_.request_read(); }
 
   Future<Result<Extents>> read_for_payer(BlockRange range, ReadPayer payer) override {
-    return run_query<Extents>([=, this] { return query_layers<Extents>(range, payer); });
+    const std::shared_ptr<SnapshotLayers>* ancestor = nullptr;
+    for (SnapshotLayers* layers = this; layers->check_range_is_inherited(range, payer);
+         layers = ancestor->get()) {
+      ancestor = &layers->parent_;
+    }
+    return ancestor != nullptr ? read_from_ancestor(*ancestor, range, payer)
+                               : read_through_layers(range, payer);
   }
 
   Future<Result<WrittenRanges>> find_written_ranges_for_payer(BlockRange range,
@@ -163,6 +170,65 @@ class SnapshotLayers final : public PayerVolume {
   }
 
  private:
+  // Flattening adds blocks to the snapshot's layer, but only copies of the parent's. So the answer
+  // stays right while the root has that parent.
+  bool check_range_is_inherited(BlockRange range, ReadPayer payer) {
+    if (!parent_ || address_.snapshot_id == kRemainingStateId) {
+      return false;
+    }
+    const proto::Root& root = reader_->get_root();
+    return root.has_parent() && !root.has_legacy_layer() &&
+           range.get_end() <= root.parent().block_count() &&
+           written_regions_.check_range_is_unwritten(range, payer);
+  }
+
+  Future<Result<WrittenRanges>> find_own_written_ranges(BlockRange range, ReadPayer payer) {
+    const auto store = clients_.stripe_client.open_store_for_payer(address_.volume_id, payer);
+    co_return co_await reader_->find_written_ranges(range, store.get());
+  }
+
+  Future<Result<Extents>> read_through_layers(BlockRange range, ReadPayer payer) {
+    return run_query<Extents>([=, this] { return query_layers<Extents>(range, payer); });
+  }
+
+  // Skips the layers above `ancestor`. Only they can find out that the chain has dropped it, so
+  // they repeat a read that fails, and reload their roots while one stalls (B10).
+  Future<Result<Extents>> read_from_ancestor(std::shared_ptr<SnapshotLayers> ancestor,
+                                             BlockRange range, ReadPayer payer) {
+    COUNT_PROBE("layers.read_from_ancestor");
+    Future<Result<Extents>> query = ancestor->read_through_layers(range, payer);
+    for (Backoff backoff = kStallBackoff; !query.is_ready();) {
+      Future<> timer = clients_.loop.sleep_for(backoff.take_delay());
+      co_await wait_for_any(query, timer);
+      if (!query.is_ready()) {
+        Future<bool> has_ancestor = reload_chain_above(ancestor.get());
+        co_await wait_for_any(query, has_ancestor);
+        if (has_ancestor.is_ready() && !has_ancestor.get_value()) {
+          break;
+        }
+      }
+    }
+    if (query.is_ready() && query.get_value().is_ok() && has_keys(*query.get_value())) {
+      co_return query.take_value();
+    }
+    COUNT_PROBE("layers.ancestor_read_repeated");
+    query = {};
+    co_return co_await read_through_layers(range, payer);
+  }
+
+  // Returns false unless newer roots still lead to `ancestor`.
+  Future<bool> reload_chain_above(const SnapshotLayers* ancestor) {
+    const Status status = co_await update_.request_read();
+    const std::shared_ptr<SnapshotLayers> parent = parent_;
+    if (!status.is_ok() || !parent || !reader_->get_root().has_parent()) {
+      co_return false;
+    }
+    if (parent.get() == ancestor) {
+      co_return true;
+    }
+    co_return co_await parent->reload_chain_above(ancestor);
+  }
+
   Future<Result<bool>> check_layers_for_lost_blocks() {
     CO_RETURN_IF_ERROR(update_lower_layers());
     const std::shared_ptr<SnapshotLayers> parent = parent_;
@@ -174,10 +240,12 @@ class SnapshotLayers final : public PayerVolume {
 
   RootVersion get_version() const { return get_root_version(reader_->get_root()); }
 
-  bool has_key(const Extent& extent) const {
-    return extent.data.key_id == 0 ||
-           std::ranges::count(reader_->get_root().keys(), extent.data.key_id,
-                              &proto::WrappedKey::id) > 0;
+  bool has_keys(const Extents& extents) const {
+    return std::ranges::all_of(extents, [this](const Extent& extent) {
+      return extent.data.key_id == 0 ||
+             std::ranges::count(reader_->get_root().keys(), extent.data.key_id,
+                                &proto::WrappedKey::id) > 0;
+    });
   }
 
   Future<Status> fetch_capability() {
@@ -293,8 +361,7 @@ class SnapshotLayers final : public PayerVolume {
     }
     if constexpr (std::is_same_v<Value, Extents>) {
       // A former ancestor was encrypted after this volume was flattened, so the root is outdated.
-      if (value.is_ok() &&
-          !std::ranges::all_of(*value, std::bind_front(&SnapshotLayers::has_key, this))) {
+      if (value.is_ok() && !has_keys(*value)) {
         co_return make_error(ErrorCode::kNotFound,
                              "the root of volume_id={} lacks a key of block={} count={}",
                              address_.volume_id, range.first, range.count);
@@ -360,6 +427,7 @@ class SnapshotLayers final : public PayerVolume {
   // It is used only once `reader_` exists.
   CoalescedRead update_{[this] { return load_root_with_access(/*needs_current_root=*/false); }};
   CoalescedRead renewal_{[this] { return renew_chain(); }};
+  WrittenRegions written_regions_{std::bind_front(&SnapshotLayers::find_own_written_ranges, this)};
 };
 
 std::shared_ptr<SnapshotLayers> SnapshotOpener::find_or_open_layers(SnapshotAddress address) {

@@ -17,6 +17,11 @@ std::size_t EntryList::find_index(const Chunk& items, std::uint64_t block) {
   if (items.empty() || items.back().last_block < block) {
     return items.size();
   }
+  // The chunk is rarely in the CPU's cache, and these fetch the first three probes together.
+  constexpr std::size_t kPartCount = 8;
+  for (std::size_t part = 1; part < kPartCount; ++part) {
+    __builtin_prefetch(&items[part * (items.size() - 1) / kPartCount]);
+  }
   // The comparisons are unpredictable, so the loop has no branch on them.
   std::size_t index = 0;
   for (std::size_t count = items.size(); count > 1; count -= count / 2) {
