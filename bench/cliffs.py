@@ -30,6 +30,8 @@ MINIMA = {
     "one_volume_write_mb": 1500, "one_volume_read_mb": 2500, "all_volumes_write_mb": 2200,
     "all_volumes_read_mb": 3200, "cold_read_iops": 150_000, "paid_share_beside_scan": 0.99,
     "rate_share_at_60_percent": 0.5, "rate_share_at_80_percent": 0.25, "fill_at_stop": 0.9}
+# An idle volume merges its runs once they have this part of its blocks.
+IDLE_MERGE_DIVISOR = 128
 LIGHT_WRITES = {"requests_per_second": 5}
 # A light volume's longest dirty time and checkpoint interval pass twice.
 LIGHT_LOAD_SECONDS = 660
@@ -154,22 +156,33 @@ def fill_with_zeroes(loaded: LoadedCluster, volume: Volume, size_bytes: int) -> 
 
 
 def measure_large_map(settings: Settings) -> Figures:
-    """The checkpoint of 30,000 random writes to a full volume of 256 GiB. It takes 20 minutes."""
-    with start_loaded_cluster(settings, "--cache-size", "4GiB") as loaded:
-        size_bytes = loaded.scale_size(256 * GIB)
-        volume = loaded.cluster.create_volume(size_bytes, paid_iops=20_000, is_encrypted=False)
-        fill_with_zeroes(loaded, volume.attach(), size_bytes)
-        drop_caches(volume)
-        write_count = 30_000
+    """A full volume of 256 GiB: the checkpoint of 30,000 random writes, and their part of a merge.
+
+    The merge is the earliest, that of an idle volume. It takes 20 minutes.
+    """
+    def measure_checkpoint(write_count: int, seed: int) -> tuple[float, float]:
+        volume.attach()
         run_fio_job("--ioengine=nbd", f"--uri={volume.nbd_uri}", "--rw=randwrite", "--bs=4k",
-                    "--iodepth=32", f"--io_size={write_count * BLOCK_BYTES}")
+                    "--iodepth=32", f"--io_size={write_count * BLOCK_BYTES}", f"--randseed={seed}")
         volume.destage()
         first = loaded.wait_until_idle()
         release_volume(volume)  # This forces the checkpoint.
         last = loaded.wait_until_idle()
-    costs = {name: (last[name] - first[name]) / write_count for name in last}
-    return {"map_bytes_per_write": round(costs["written_bytes"] + costs["read_bytes"]),
-            "map_us_per_write": round(costs["back_cpu_seconds"] * 1e6, 1)}
+        costs = {name: (last[name] - first[name]) / write_count for name in last}
+        return costs["written_bytes"] + costs["read_bytes"], costs["back_cpu_seconds"] * 1e6
+
+    with start_loaded_cluster(settings, "--cache-size", "4GiB") as loaded:
+        size_bytes = loaded.scale_size(256 * GIB)
+        volume = loaded.cluster.create_volume(size_bytes, paid_iops=20_000, is_encrypted=False)
+        fill_with_zeroes(loaded, volume.attach(), size_bytes)
+        release_volume(volume)
+        run_bytes, run_us = measure_checkpoint(round(30_000 * settings.scale), seed=1)
+        merge_bytes, merge_us = measure_checkpoint(
+            size_bytes // BLOCK_BYTES // IDLE_MERGE_DIVISOR, seed=2)
+    return {"checkpoint_bytes_per_write": round(run_bytes),
+            "checkpoint_us_per_write": round(run_us, 1),
+            "map_bytes_per_write": round(run_bytes + merge_bytes),
+            "map_us_per_write": round(run_us + merge_us, 1)}
 
 
 def measure_clone_chain(settings: Settings) -> Figures:

@@ -37,7 +37,8 @@ class ConnectedBackend final : public HostBackend {
         {.volume_id = volume_id,
          .epoch = epoch,
          .memory = map_memory_,
-         .stripe_data_page_count = stripe_options_.stripe_data_page_count});
+         .stripe_data_page_count = stripe_options_.stripe_data_page_count,
+         .min_merged_block_count = stripe_options_.min_merged_block_count});
   }
 
   std::unique_ptr<LayeredVolume> open_snapshot(SnapshotAddress snapshot) override {

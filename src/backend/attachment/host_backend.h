@@ -17,6 +17,8 @@ struct StripeBackendOptions {
   std::uint32_t stripe_data_page_count = 1024;
   // Limits the part of `map_memory_bytes` that caches the leaves of maps.
   std::uint64_t max_leaf_cache_bytes = UINT64_MAX;
+  // As in VolumeOptions.
+  std::uint64_t min_merged_block_count = 0;
 };
 
 // Returns one thread's client of the storage nodes, with RPC and manager clients of its own. It

@@ -27,8 +27,10 @@ struct VolumeOptions {
   std::uint32_t stripe_data_page_count = 1024;
   // The period over which a volume counts as idle, and the longest delay of a checkpoint.
   Duration idle_interval = std::chrono::minutes(5);
-  // Fewer changed blocks stay in runs instead of being merged into the map's leaves. Simulations
-  // raise it, to reach runs with a small map.
+  // A checkpoint writes no run for changes to at most `cheap_leaf_count` leaves, unless they have
+  // fewer than `min_merged_block_count` blocks. Simulations change both, to reach runs with a small
+  // map.
+  std::uint64_t cheap_leaf_count = 128;
   std::uint64_t min_merged_block_count = 0;
 };
 

@@ -150,6 +150,8 @@ SeedResult run_random_scenario(std::uint64_t seed, bool has_few_drives) {
     shrink_drives(cluster);
   }
   cluster.is_finalized = seed % 5 != 4;
+  // These maps are too small to have runs otherwise.
+  cluster.stripes.min_merged_block_count = seed % 3 == 0 ? 2000 : 0;
   // Odd seeds are encrypted, so this covers all four combinations.
   std::optional<RandomTuning> tuning;
   if (seed / 2 % 2 == 1) {

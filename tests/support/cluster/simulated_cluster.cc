@@ -493,7 +493,10 @@ Future<Status> SimulatedCluster::start_host_shard(SimulatedNode& node, ShardOpti
       const StripeClusterOptions& stripes = options_.stripes;
       process.shared_backends.push_back(connect_to_backend(
           process.loop, backend_filters_[node.name].wrap_network(process.network),
-          manager_endpoints_, {stripes.map_memory_bytes, stripes.stripe_data_page_count}));
+          manager_endpoints_,
+          {.map_memory_bytes = stripes.map_memory_bytes,
+           .stripe_data_page_count = stripes.stripe_data_page_count,
+           .min_merged_block_count = stripes.min_merged_block_count}));
     }
     links.push_back(
         {std::make_unique<SimulatedChannel>(process.loop), process.shared_backends[index].get()});

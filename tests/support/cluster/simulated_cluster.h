@@ -31,6 +31,7 @@ struct StripeClusterOptions {
   // The simulated guests write little, and checkpoints and collection must still be common.
   std::uint32_t stripe_data_page_count = 32;
   std::uint64_t map_memory_bytes = 4 * kMiB;
+  std::uint64_t min_merged_block_count = 0;
 };
 
 struct ClusterOptions {

@@ -11,9 +11,8 @@ constexpr std::uint64_t kBusyLiveDivisor = 16;
 constexpr std::uint64_t kIdleLiveDivisor = 128;
 // The next holder loads the runs before its first read.
 constexpr std::uint64_t kMaxUnmergedBlockCount = 4'000'000;
-// A merge is cheap if it has this many blocks for each leaf, apart from an eighth of a stripe.
+// A merge is cheap if it has this many blocks for each leaf beyond cheap_leaf_count.
 constexpr std::uint64_t kCheapBlocksPerLeaf = 64;
-constexpr std::uint32_t kCheapStripeDivisor = 8;
 
 std::uint64_t count_unmerged_blocks(const VolumeContext& context) {
   return context.frozen.count_blocks() + context.tree->deferred.count_blocks();
@@ -48,8 +47,8 @@ bool has_removed_state(const VolumeContext& context, const proto::SnapshotCatalo
 
 Future<bool> is_merge_cheap(const VolumeContext& context) {
   const MapTree& tree = *context.tree;
-  const std::uint64_t max_leaf_count = count_unmerged_blocks(context) / kCheapBlocksPerLeaf +
-                                       context.options.stripe_data_page_count / kCheapStripeDivisor;
+  const std::uint64_t max_leaf_count =
+      count_unmerged_blocks(context) / kCheapBlocksPerLeaf + context.options.cheap_leaf_count;
   std::uint64_t block = 0;
   for (std::uint64_t leaf_count = 0; leaf_count <= max_leaf_count; ++leaf_count) {
     block = std::min(context.frozen.find_next_block(block), tree.deferred.find_next_block(block));

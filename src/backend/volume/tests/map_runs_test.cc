@@ -23,6 +23,7 @@ class MapRunsTest : public SnapshotTest {
   void SetUp() override {
     // Without padding, a stripe is collected only for its dead pages.
     options.stripe_data_page_count = 63;
+    options.cheap_leaf_count = 4;
     open_volume();
     write_blocks({0, kBlockCount}, 10);
     release_volume();

@@ -104,6 +104,7 @@ class VolumeFixture {
     storage.delete_failure_probability = random.generate_bool(0.5) ? 0.2 : 0;
     constexpr std::array<std::uint64_t, 4> kMergedBlockCounts = {0, 300, 2000, 100'000};
     options.min_merged_block_count = random.choose_element(kMergedBlockCounts);
+    options.cheap_leaf_count = 0;
     return blocks;
   }
 
