@@ -12,6 +12,10 @@ namespace twinblk::stripe {
 namespace {
 
 constexpr std::size_t kMaxUndersizedMapStripeCount = 3;
+// The runs are rewritten as one when there are this many, or when their pages have fewer current
+// entries than this on average, which is about half of a page.
+constexpr std::size_t kMaxRunCount = 8;
+constexpr std::size_t kMinEntriesPerRunPage = 160;
 
 using PageCounts = absl::flat_hash_map<Ordinal, std::uint32_t>;
 using PageLists = std::array<const std::vector<PageReference>*, 4>;  // Each may be null.
@@ -37,7 +41,7 @@ class Checkpointer {
     if (!should_merge) {
       should_merge = co_await should_merge_leaves(context_, *tree_->catalog, is_idle);
     }
-    Future<> update = should_merge ? merge_changes(batch) : defer_changes();
+    Future<> update = should_merge ? merge_changes(batch) : defer_changes(batch);
     co_await update;
     tree_->summarize_leaves();
     co_await write_bitmap_pages(batch);
@@ -70,13 +74,23 @@ class Checkpointer {
   }
 
   // Keeps the leaves and the index pages, and adds a run.
-  Future<> defer_changes() {
+  Future<> defer_changes(StripeBatch& batch) {
     COUNT_PROBE("stripe_volume.checkpoint_with_runs");
     const MapTree& previous = *context_.tree;
     tree_->leaves = previous.leaves;
     tree_->index_pages = previous.index_pages;
     tree_->deferred = co_await defer_frozen_entries(context_);
-    checkpoint_.deferred_entries = tree_->deferred.list_entries(kAllBlocks);
+    const PageCounts run_counts = co_await count_map_pages(PageLists{&previous.run_pages});
+    const std::size_t page_count = previous.run_pages.size();
+    // Each run has at most one stripe that is not full.
+    if (run_counts.size() < page_count / context_.options.stripe_data_page_count + kMaxRunCount &&
+        page_count < tree_->deferred.count_entries() / kMinEntriesPerRunPage + kMaxRunCount) {
+      tree_->run_pages = previous.run_pages;
+      co_await write_run(context_.loop, context_.frozen, batch, tree_->run_pages);
+      co_return;
+    }
+    COUNT_PROBE("stripe_volume.runs_rewritten");
+    co_await write_run(context_.loop, tree_->deferred, batch, tree_->run_pages);
     // The bitmap pages that share stripes with the old runs move too.
     PageCounts counts = co_await count_map_pages(PageLists{&previous.bitmap_pages});
     const PageCounts leaf_counts =

@@ -33,7 +33,7 @@ struct MapTree {
   std::uint64_t snapshot_block_count = 0;  // The sum over the leaves' summaries.
   bool has_stale_leaves = false;
 
-  bool has_runs() const { return !deferred.is_empty(); }
+  bool has_runs() const { return !run_pages.empty(); }
   // Computes the two fields above.
   void summarize_leaves() {
     for (const PageReference& leaf : leaves) {
