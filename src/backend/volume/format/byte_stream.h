@@ -58,7 +58,7 @@ class ByteWriter {
     write_varint((delta << 1) ^ (0 - (delta >> 63)));
   }
   void write_bytes(std::span<const std::byte> bytes) {
-    std::ranges::copy(bytes, reserve_bytes(bytes.size()));
+    std::copy_n(bytes.data(), bytes.size(), reserve_bytes(bytes.size()));
     size_ += bytes.size();
   }
 

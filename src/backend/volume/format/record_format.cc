@@ -186,7 +186,7 @@ std::optional<BlockData> encode_tail(const StripeTail& tail, std::uint32_t max_p
   }
   BlockData pages{.bytes = Buffer::allocate_zeroed(page_count * kBlockSize)};
   const std::span<std::byte> bytes = pages.bytes.get_mutable_bytes();
-  std::ranges::copy(payload, bytes.begin());
+  std::copy_n(payload.data(), payload.size(), bytes.data());
   ByteWriter footer;
   for (std::size_t page = 0; page + 1 < page_count; ++page) {
     pages.checksums.push_back(compute_block_checksum(bytes.subspan(page * kBlockSize, kBlockSize)));
