@@ -25,6 +25,9 @@ class StripeCostTest : public VolumeTest {
     options.stripe_data_page_count = kMaxDataPageCount;
     storage.policy.min_coded_page_count = 32;
     storage.shares_equal_pages = true;
+    if (read_environment_integer("TWINBLK_USES_RUNS", 1) == 0) {
+      loop.get_cluster_version().set_release(Release::kVersion1);
+    }
     open_volume();
   }
 
@@ -152,9 +155,6 @@ TEST_F(StripeCostTest, DISABLED_MeasureReplay) {
 // before each, through the first merge of its leaves, and the load of the map before that merge.
 // journal/decisions/map-runs.md has the results.
 TEST_F(StripeCostTest, DISABLED_MeasureLargeMap) {
-  if (read_environment_integer("TWINBLK_USES_RUNS", 1) == 0) {
-    loop.get_cluster_version().set_release(Release::kVersion1);
-  }
   const std::uint64_t write_count = read_environment_integer("TWINBLK_WRITE_COUNT", 30'000);
   const BlockData data = BlockData::from_bytes(Buffer::allocate_zeroed(4 * kMiB));
   for (std::uint64_t first = 0; first < block_count_; first += kMaxDataPageCount) {

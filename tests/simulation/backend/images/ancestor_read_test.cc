@@ -47,6 +47,7 @@ TEST_P(AncestorReadTest, B10ReadOutlivesAnAncestorThatASkippedLayerHasDropped) {
   ASSERT_EQ(read_volume_records(*cluster).size(), 3);
   if (GetParam()) {
     cluster->crash_node(cluster->get_node("storage1"), CrashMode::kPowerLoss);
+    kill_managers();
   }
   const std::uint64_t repeat_count = get_probe_counter("layers.ancestor_read_repeated");
   EXPECT_EQ(read_blocks("clone", {30 * kStride, 1}), 1);

@@ -1,0 +1,103 @@
+# Runs in the volume map
+
+## Problem
+
+A checkpoint merged every change into its leaf, and was due after five minutes, 40 commits, an attach or a
+detach, whatever the map's size. 30,000 random writes to a full 256 GiB volume change 24,000 of its 65,000
+leaves, so each write cost 17 KB and 34 µs of map work, three times the cost of its data. The target
+was 3 KB and 5 µs, with bounded memory and a first read within 2 s of a failover.
+
+The checkpoint has five jobs, and only the last needs the leaves: it bounds the chain of records, makes new stripes
+collectable, publishes the watermark, frees the overlay's memory, and finds the overwritten blocks.
+
+## Options
+
+`StripeCostTest.DISABLED_MeasureLargeMap` with `TWINBLK_BLOCK_COUNT=67108864`: 256 GiB on the fake store, 8+3,
+no cached leaf. A figure covers all checkpoints through the first merge, and the commits. The bytes are exact. The times are single runs on a busy
+machine, without a network.
+
+| For each write | 30,000 writes a checkpoint | 1,500 (five a second) | Load of the map |
+|---|---|---|---|
+| Merge at every checkpoint (`TWINBLK_USES_RUNS=0`) | BASE | 18,328 B, 61 µs | |
+| The unmerged changes as deferred entries in the checkpoint (9879e174) | 1,160 B, 7.7 µs | 5,109 B, 31 µs | 0.29 s |
+| **Runs in map pages** | **382 B, 3.2 and 4.2 µs** | **3,036 B, 25 µs** | 0.33 to 0.43 s, for 3.6 million |
+| Only a larger overlay, replayed from the records (not built) | Calculated: 520 B with 40 commits for a merge | Calculated: 6,400 B | 0.5 s for 3 million |
+
+- **The larger overlay** needs no format, and would be enough for a steady writer with long spans. But only a
+  checkpoint ends the chain of records, which a load reads one at a time, makes small stripes collectable, and covers the
+  stripes of an earlier holder. So every attach, detach and 40th commit would still rewrite the map, and collection's rounds and snapshots are commits too.
+- **Deferred entries** need no format either: the checkpoint already had them, for unreadable leaves. But each checkpoint
+  repeats all of them, up to 44 MB, encodes them without yielding, and every server's sweep reads every checkpoint.
+- **Runs** reuse the same overlay in memory, so lookups, collection, diffs and salvage are unchanged. Only its storage is
+  new: a list of pages that are assigned in order. Nothing searches a run on disk, which would add device reads to a cold read.
+
+Merging single leaves when they have enough changes was rejected on paper: it dirties every bitmap and index page at each
+checkpoint, and old runs would then hold entries that a leaf has superseded.
+
+On real processes, `bench/cliffs.py large-map --scale 0.125` (32 GiB and 3,750 writes; one run each on four shared CPUs):
+
+| For each write | 98acf307 | Runs |
+|---|---|---|
+| The checkpoint | 15,720 B, 21 µs | 243 B, 3.3 µs |
+| With the merge at a 128th of the volume, the earliest | | 1,541 B, 6.2 µs |
+
+The scenario used to measure only the checkpoint at a detach. That would now leave the merge out, so it adds it.
+
+## The limits
+
+| A merge is due at | Why |
+|---|---|
+| A sixteenth of the live blocks | The overwritten blocks count as live until then. See the next table |
+| A 128th when idle or detached | Nothing else would free them. It keeps the space at rest within 0.8% |
+| 4 million blocks | 76 MB and 0.4 s of a load, beside up to 3 million replayed entries |
+| 128 leaves, plus one for 64 blocks | Such a merge costs less than 1.3 MB plus 150 B a block, so sequential writes and small volumes keep exact counts |
+
+The fear was that collection would choose worse victims, since it sees overwrites later. It does not. `StripeCostTest` with 4 GiB
+(`TWINBLK_BLOCK_COUNT=1048576 TWINBLK_WARMUP_COUNT=2`) gives device bytes for a write, the highest raw bytes for a live byte, and the test's CPU time:
+
+| | 98acf307 | Sorted arrays alone | And runs |
+|---|---|---|---|
+| Uniform | 15,365; 2.074; 11.8 s | 15,365; 2.074; 11.7 s | 14,901; 2.074; 9.3 s |
+| Skewed | 12,516; 2.075; 10.1 s | 12,516; 2.075; 10.5 s | 12,001; 2.074; 6.6 s |
+| Uniform, allowance 100% | 9,427; 2.763; 7.3 s | 9,427; 2.763; 8.1 s | 9,007; 2.764; 5.3 s |
+
+## The overlay's structure
+
+A B-tree entry took 34 bytes. Sorted arrays of up to 128 entries take 19, so a host's 256 MiB hold 14 million changes
+instead of 8. Replaying 3 million entries takes 0.49 s instead of 0.66. I expected a gain on the write path too, and there is none (the table above):
+both structures wait for about three cache misses.
+
+## What got worse
+
+- `used_bytes` and the snapshots' bytes lag: by up to 0.8% of a large volume at rest, where they were exact.
+- A lost run page counts as a lost checkpoint, where a lost leaf costs only its blocks. Treating its blocks as lost would make that permanent
+  at the next merge, although a drive may return. This adds at most 8 stripes, plus one for each 370,000 changes, to those whose loss refuses the volume; a busy volume
+  already had up to 3,000. A holder replaces a lost page within eight checkpoints. A salvage reads the summaries of the checkpoint's stripes.
+- A nearly full cluster merges at every checkpoint, as before, since it needs each dead page.
+
+## What remains
+
+A checkpoint still writes the list of all live stripes, 22 bytes each, and visits them twice. That is 2 MB and 30 ms for 256 GiB, and most of the cost at five writes a second.
+
+## Verification
+
+Commits, fences and the rule of deletion are unchanged: run pages are map pages, in stripes that the checkpoint lists. So no new model was checked.
+The two model tests force runs in three quarters of their seeds, and passed 4,000 new seeds each. The cluster's random scenarios force them in a third.
+
+| Mutation | Fails in `MapRunsTest` | Model tests |
+|---|---|---|
+| B6: collection ignores the runs | `CollectionDoesNotRelocateABlockThatARunReplaces` | Fail |
+| B7: the live list omits the runs' stripes | It aborts | Fail |
+| A checkpoint keeps only its own run | `RunsSurviveAReleaseTheSweepAndANewHolder` | Fail |
+| A discard is not deferred | The same | Fail |
+| A replaced entry stays in its bitmap | The same | Fail |
+| The checker ignores the runs | The same | Fail |
+| A snapshot's deletion does not merge | `SnapshotsAndTheirDifferenceIncludeTheRunsUntilADeletionMergesThem` | Fail |
+| B5: a load skips a lost run page | `B5LostRunPageRefusesTheVolumeUntilItReturns` | Pass |
+| B8: a full cluster does not merge | `B8NearlyFullClusterMergesTheRunsWithoutAnotherCommit` | Fail |
+| Memory pressure does not merge | `RunsAreMergedWhenTheirMemoryIsNeeded` | Fail |
+| A run follows deferred entries | It aborts | Pass |
+| Runs before the upgrade is finalized | `NoRunIsWrittenBeforeTheUpgradeIsFinalized` | Pass |
+
+The first limit for a cheap merge followed the stripe size, so the simulations' small stripes gave every test runs. One that needs a
+parent's leaves to be replaced within a second then no longer saw that. A constant is also the better rule.
