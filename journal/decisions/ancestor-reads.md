@@ -17,7 +17,8 @@ Only the chosen one was built. A region of 16 MiB is loaded in the background at
 no read waits for it. A layer without a parent has no bits, so a plain image is unaffected.
 
 The skipped layers were also those that noticed a dropped ancestor. So a read that fails below is repeated through every layer, and one that stalls
-reloads their roots.
+reloads their roots. `AncestorReadTest` fails without the first rule, and if stored zeroes count as unwritten. No test needs the second: it matters
+only while the dropped ancestor's own root is unreachable, and the simulated clusters keep all roots on the same drives.
 
 ## Result
 

@@ -18,7 +18,7 @@ machine, without a network.
 
 | For each write | 30,000 writes a checkpoint | 1,500 (five a second) | Load of the map |
 |---|---|---|---|
-| Merge at every checkpoint (`TWINBLK_USES_RUNS=0`) | BASE | 18,328 B, 61 µs | |
+| Merge at every checkpoint (`TWINBLK_USES_RUNS=0`) | 10,997 B, 19 and 25 µs | 18,328 B, 61 µs | |
 | The unmerged changes as deferred entries in the checkpoint (9879e174) | 1,160 B, 7.7 µs | 5,109 B, 31 µs | 0.29 s |
 | **Runs in map pages** | **382 B, 3.2 and 4.2 µs** | **3,036 B, 25 µs** | 0.33 to 0.43 s, for 3.6 million |
 | Only a larger overlay, replayed from the records (not built) | Calculated: 520 B with 40 commits for a merge | Calculated: 6,400 B | 0.5 s for 3 million |

@@ -99,9 +99,11 @@ void VolumeContext::set_catalog(std::shared_ptr<const proto::SnapshotCatalog> ne
 }
 
 void VolumeContext::update_memory_usage() {
-  // No checkpoint frees the runs of a reader, which has no epoch.
-  const std::uint64_t run_bytes =
-      tree && tree->has_runs() && options.epoch != Epoch{0} ? tree->deferred.get_memory_bytes() : 0;
+  // No checkpoint frees the runs of a reader, which has no epoch. Those of a merge in progress
+  // must not make other volumes merge too.
+  const bool can_free_runs =
+      tree && tree->has_runs() && options.epoch != Epoch{0} && !is_merging_leaves;
+  const std::uint64_t run_bytes = can_free_runs ? tree->deferred.get_memory_bytes() : 0;
   memory.set_index_usage(committed.get_memory_bytes() + run_bytes,
                          staged.get_memory_bytes() + sealed.get_memory_bytes() +
                              frozen.get_memory_bytes() + stripes.get_memory_bytes() +

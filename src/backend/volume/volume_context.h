@@ -111,6 +111,7 @@ struct VolumeContext {
   bool has_uncovered_stripes = true;
 
   std::uint64_t checkpoint_record_number = 0;
+  bool is_merging_leaves = false;
   bool has_written_checkpoint = false;  // Since the volume was opened.
   std::deque<ReplayedRecord> records;
   std::deque<CommittedCheckpoint> checkpoints;  // From the anchored one on.

@@ -62,6 +62,8 @@ class Checkpointer {
 
  private:
   Future<> merge_changes(StripeBatch& batch) {
+    context_.is_merging_leaves = true;
+    context_.update_memory_usage();
     const PageCounts counts = co_await count_map_pages(PageLists{
         &context_.tree->leaves, &context_.tree->index_pages, &context_.tree->bitmap_pages});
     choose_sparse_stripes(counts);
@@ -308,6 +310,7 @@ class Checkpointer {
     }
     context_.tree = std::move(tree_);
     context_.frozen = {};
+    context_.is_merging_leaves = false;
     context_.retire_stripes(dead_stripes_, record_stripes);
     const StripePointer pointer = stripes.back().pointer;
     context_.checkpoints.push_back(

@@ -4,6 +4,7 @@
 
 #include "backend/api/layered_volume.h"
 #include "backend/volume/format/stripe_reader.h"
+#include "backend/volume/map/map_memory.h"
 #include "backend/volume/remaining_volume.h"
 #include "backend/volume/tests/snapshot_fixture.h"
 
@@ -135,10 +136,20 @@ TEST_F(MapRunsTest, B8NearlyFullClusterMergesTheRunsWithoutAnotherCommit) {
 }
 
 TEST_F(MapRunsTest, RunsAreMergedWhenTheirMemoryIsNeeded) {
+  // Overlays may take 512 bytes, and the runs take 380.
+  options.memory = create_map_memory(2 * kKiB);
+  crash_and_reopen();
   write_scattered_blocks(1, 11);
   expect_runs();
-  options.memory = create_map_memory(kKiB);
-  crash_and_reopen();
+  storage.is_write_blocked = [](const StripeWriteOptions&) { return true; };
+  Condition pressure;
+  const MapMemory::Account empty_volume(options.memory, pressure);
+  MapMemory::Account other_volume(options.memory, pressure);
+  other_volume.set_index_usage(400, 0);
+  EXPECT_TRUE(other_volume.is_checkpoint_needed());
+  finish_background_work();
+  EXPECT_FALSE(other_volume.is_checkpoint_needed());
+  storage.is_write_blocked = nullptr;
   finish_background_work();
   expect_merged_leaves();
 }

@@ -40,6 +40,17 @@ TEST_F(AncestorReadTest, EachBlockComesFromItsNearestLayer) {
   EXPECT_EQ(read_blocks("clone", {kDataRange.get_end(), 1}), 0);
 }
 
+TEST_F(AncestorReadTest, StalledReadIsNotRepeatedWhileTheChainHasItsAncestor) {
+  const std::uint64_t repeat_count = get_probe_counter("layers.ancestor_read_repeated");
+  cluster->set_units_reachable(cluster->get_node("host2"), false);
+  Future<Result<int>> read = guests.at("clone")->read_blocks({30 * kStride, 1});
+  simulator.run_for(5s);
+  ASSERT_FALSE(read.is_ready());
+  cluster->set_units_reachable(cluster->get_node("host2"), true);
+  EXPECT_EQ(*simulator.run_until_ready(read), 1);
+  EXPECT_EQ(get_probe_counter("layers.ancestor_read_repeated"), repeat_count);
+}
+
 TEST_P(AncestorReadTest, B10ReadOutlivesAnAncestorThatASkippedLayerHasDropped) {
   apply_command(&Manager::flatten_volume, "middle");
   delete_volume("source");
@@ -47,7 +58,6 @@ TEST_P(AncestorReadTest, B10ReadOutlivesAnAncestorThatASkippedLayerHasDropped) {
   ASSERT_EQ(read_volume_records(*cluster).size(), 3);
   if (GetParam()) {
     cluster->crash_node(cluster->get_node("storage1"), CrashMode::kPowerLoss);
-    kill_managers();
   }
   const std::uint64_t repeat_count = get_probe_counter("layers.ancestor_read_repeated");
   EXPECT_EQ(read_blocks("clone", {30 * kStride, 1}), 1);
