@@ -146,7 +146,7 @@ void add_cluster_options(Command command, ClusterOptions& options) {
               "The share of a cache for own dirty data, and again for mirrored (default: 0.2)"},
              make_real_parser(kMinDirtyFraction, kMaxDirtyFraction));
   add_option({"--destage-delay", "DURATION",
-              "The longest time that a write waits to be merged with later ones (default: 10s)"},
+              "How long a write waits to be merged with later ones (default: 10s to 5m)"},
              parse_nanoseconds);
 }
 

@@ -90,8 +90,11 @@ Status add_host_keys(const ClusterState& state, const ClusterNode& node, toml::t
   RETURN_IF_ERROR(socket_directory);
   config.insert("socket_directory", format_path(state, node, *socket_directory));
   config.insert("dirty_fraction", std::get<double>(state.options.at("dirty-fraction")));
-  config.insert("destage_delay",
-                fmt::format("{}us", state.get_integer_option("destage-delay") / 1000));
+  // The key would also limit max_destage_delay.
+  if (const Duration delay(state.get_integer_option("destage-delay"));
+      delay != HostOptions().destage_delay) {
+    config.insert("destage_delay", fmt::format("{}us", delay / std::chrono::microseconds(1)));
+  }
   config.insert("device", toml::table{{"size", get_toml_integer(state, "cache-size")}});
   if (state.get_integer_option("host-back-threads") != 0) {
     config.insert("back_threads", get_toml_integer(state, "host-back-threads"));

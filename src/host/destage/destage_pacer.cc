@@ -8,6 +8,10 @@ namespace twinblk {
 namespace {
 
 constexpr std::uint64_t kCommitsPerBudgetCheck = 32;
+// A steady writer's budget is also checked after each such part of it.
+constexpr std::uint64_t kSteadyCheckDivisor = 64;
+// Just below the part of the budget or record limit from which admission slows writes.
+constexpr double kBehindFraction = 0.49;
 // Bounds the messages to the backend's thread that report the guest's writes at its paid rate.
 constexpr std::uint64_t kWriteReportsPerSecond = 200;
 // Between these fractions of the dirty budget, destage's least share rises from nothing to all.
@@ -19,6 +23,12 @@ constexpr Duration kSaturationMemory = std::chrono::seconds(10);
 std::uint64_t get_burst_bytes(const DirtyUsage& usage, std::uint64_t paid_iops) {
   return static_cast<std::uint64_t>(static_cast<double>(usage.budget_bytes) *
                                     usage.get_burst_fraction(paid_iops));
+}
+
+// A lower bound for the paid I/Os of the committed records above `after`.
+std::uint64_t count_io_since(const DirtyIndex& index, Sequence after) {
+  const Sequence committed = index.get_committed_sequence();
+  return std::max(committed - after, index.get_data_bytes(after, committed) / kPaidIoBytes);
 }
 
 }  // namespace
@@ -40,7 +50,16 @@ double DestagePacer::get_fill_fraction() const {
   return usage.budget_bytes == 0 ? 0 : usage.get_fill_fraction(rate_.paid_iops);
 }
 
+bool DestagePacer::is_behind() const {
+  const DirtyUsage usage = callbacks_.get_usage();
+  return usage.budget_bytes == 0 || usage.get_fill_fraction(rate_.paid_iops) >
+                                        kBehindFraction * usage.get_burst_fraction(rate_.paid_iops);
+}
+
 bool DestagePacer::is_under_pressure() const {
+  if (steady_limits_) {
+    return is_behind();
+  }
   const Sequence destaged = index_.get_destaged_sequence();
   const Sequence committed = index_.get_committed_sequence();
   const DirtyUsage usage = callbacks_.get_usage();
@@ -78,8 +97,7 @@ std::uint64_t DestagePacer::count_guest_writes() {
     counted_sequence_ = committed;
     return rate_.guest_write_count;
   }
-  const std::uint64_t io_count =
-      std::max(committed - first, index_.get_data_bytes(first, committed) / kPaidIoBytes);
+  const std::uint64_t io_count = count_io_since(index_, first);
   if (io_count < rate_.paid_iops / kWriteReportsPerSecond) {
     return rate_.guest_write_count;
   }
@@ -108,8 +126,25 @@ bool DestagePacer::is_rate_update_due() const {
          index_.get_cost_bytes(destaged, committed) >= min_pressure_cost_bytes_;
 }
 
+void DestagePacer::update_steady_limits(const DirtyUsage& usage, std::uint64_t paid_iops) {
+  const TimePoint now = loop_.get_time();
+  const Sequence first = std::max(metered_sequence_, index_.get_trim_sequence());
+  metered_sequence_ = index_.get_committed_sequence();
+  paid_io_meter_.record_amount(static_cast<double>(count_io_since(index_, first)), now);
+  cost_meter_.record_amount(static_cast<double>(index_.get_cost_bytes(first, metered_sequence_)),
+                            now);
+  steady_limits_.reset();
+  if (usage.budget_bytes != 0 && !is_backend_saturated() &&
+      paid_io_meter_.get_rate(now) <= static_cast<double>(paid_iops) &&
+      loop_.get_cluster_version().allows(Release::kVersion2)) {
+    steady_limits_ = compute_steady_limits(usage, paid_iops, cost_meter_.get_rate(now));
+  }
+}
+
 void DestagePacer::update_rate() {
   VolumeRate rate = scope_.metadata.get_rate();
+  const DirtyUsage usage = callbacks_.get_usage();
+  update_steady_limits(usage, rate.paid_iops);
   rate.is_destage_urgent = is_under_pressure();
   rate.overhead_ratio = overhead_ratio_;
   rate.guest_write_count = count_guest_writes();
@@ -119,8 +154,14 @@ void DestagePacer::update_rate() {
   if (std::exchange(rate_, rate) != rate) {
     contents_.get_backend().set_rate(rate);
   }
+  if (steady_limits_ && !rate.is_destage_urgent) {
+    min_pressure_cost_bytes_ =
+        index_.get_cost_bytes(index_.get_destaged_sequence(), index_.get_committed_sequence()) +
+        usage.budget_bytes / kSteadyCheckDivisor;
+    return;
+  }
   // A record costs at least two blocks.
-  const std::uint64_t budget_bytes = get_burst_bytes(callbacks_.get_usage(), rate.paid_iops);
+  const std::uint64_t budget_bytes = get_burst_bytes(usage, rate.paid_iops);
   min_pressure_cost_bytes_ =
       rate.is_destage_urgent
           ? 0

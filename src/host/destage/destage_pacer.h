@@ -3,6 +3,7 @@
 #include <functional>
 #include <optional>
 
+#include "host/destage/span_policy.h"
 #include "host/volume/lease_scope.h"
 #include "host/volume/volume_contents.h"
 #include "qos/admission/admission.h"
@@ -22,8 +23,6 @@ class DestagePacer {
 
   // A round frees its space only at its end, so admission is smooth only if rounds are short.
   static constexpr Duration kThrottledRoundDuration = std::chrono::milliseconds(100);
-  // Destage is urgent above this part of the budget.
-  static constexpr std::uint64_t kPressureDivisor = 4;
 
   DestagePacer(LeaseScope& scope, VolumeContents& contents, Callbacks callbacks);
 
@@ -33,6 +32,10 @@ class DestagePacer {
   bool is_rate_update_due() const;
   const VolumeRate& get_rate() const { return rate_; }
   bool is_under_pressure() const;
+  // Nothing unless the writer is steady, as of the last update_rate().
+  const std::optional<SteadySpanLimits>& get_steady_limits() const { return steady_limits_; }
+  // True if admission may be slowing the guest's writes.
+  bool is_behind() const;
   // Destage has just freed `io_count` paid I/Os, which took `duration`.
   void detect_latency_bound(std::uint64_t io_count, Duration duration);
 
@@ -46,8 +49,11 @@ class DestagePacer {
   bool is_latency_bound() const { return loop_.get_time() < latency_bound_expiry_; }
 
  private:
+  static constexpr Duration kMeterTimeConstant = std::chrono::seconds(1);
+
   // Of the dirty budget or of the record limit, whichever is fuller.
   double get_fill_fraction() const;
+  void update_steady_limits(const DirtyUsage& usage, std::uint64_t paid_iops);
   Future<> follow_throttling();
   // Returns the value for VolumeRate::guest_write_count.
   std::uint64_t count_guest_writes();
@@ -61,6 +67,10 @@ class DestagePacer {
   // Below this dirty cost, the last known budget rules out pressure.
   std::uint64_t min_pressure_cost_bytes_ = 0;
   Sequence counted_sequence_{};  // count_guest_writes() has passed this record.
+  Sequence metered_sequence_ = index_.get_committed_sequence();  // Of the next two.
+  qos::RateMeter paid_io_meter_{kMeterTimeConstant};
+  qos::RateMeter cost_meter_{kMeterTimeConstant};
+  std::optional<SteadySpanLimits> steady_limits_;
   double backlog_share_ = 0;     // For VolumeRate::destage_share.
   double overhead_ratio_ = 0;
   BackendThrottling throttling_;

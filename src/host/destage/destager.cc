@@ -9,6 +9,7 @@
 
 #include "base/paid_io.h"
 #include "base/probe.h"
+#include "metadata/lease/lease_transitions.h"
 
 namespace twinblk {
 namespace {
@@ -16,11 +17,6 @@ namespace {
 // A commit spans up to a quarter of the budget that admission sees, and is credited before its
 // records are freed. That budget leaves room for it in the log.
 constexpr std::uint64_t kCreditDivisor = 5;
-// Bounds a commit's memory, and what a crash makes the next holder write again.
-constexpr std::uint64_t kMaxSpanCostBytes = kGiB;
-constexpr std::uint64_t kMaxSpanRecordCount = 1 << 17;
-// Keeps the commits of a small budget from becoming smaller than one record.
-constexpr std::uint64_t kMinSpanCostBytes = 256 * kKiB;
 constexpr std::uint64_t kMinRoundIoCount = 16;
 // Guest requests run between slices.
 constexpr std::uint64_t kRecordsPerSlice = 16;
@@ -59,9 +55,9 @@ void Destager::handle_commit() {
 }
 
 void Destager::handle_new_work() {
-  became_dirty_.notify_all();
+  has_new_work_.notify_all();
   pacer_.update_rate();
-  if (pacer_.get_rate().is_destage_urgent) {
+  if (pacer_.get_rate().is_destage_urgent || is_span_full() || has_sealed_backlog()) {
     became_urgent_.notify_all();
   }
 }
@@ -90,7 +86,7 @@ void Destager::adjust_usage(DirtyUsage& usage) const {
     usage.credited_bytes =
         std::min(index_.get_cost_bytes(trimmed, credited_sequence_), max_credit_bytes);
     usage.cost_bytes -= usage.credited_bytes;
-    usage.record_count -= std::min(credited_sequence_ - trimmed, kMaxSpanRecordCount);
+    usage.record_count -= std::min(credited_sequence_ - trimmed, kMaxCreditedRecordCount);
   }
 
   // B8: all budgets of the host together stay within its share of the free space.
@@ -125,16 +121,43 @@ void Destager::apply_root(const RootState& root) {
   }
   scope_.metadata.raise_root_anchor(root.version);
   if (is_backend_full()) {
+    has_new_work_.notify_all();
     became_urgent_.notify_all();
   }
   scope_.metadata.notify_changed();
   callbacks_.on_usage_change();
 }
 
+SpanSize Destager::get_size_after(Sequence sequence) const {
+  const Sequence committed = index_.get_committed_sequence();
+  return {index_.get_cost_bytes(sequence, committed), committed - sequence};
+}
+
+// After the loss or the drain of a copy, a move or a restart.
+bool Destager::has_sealed_backlog() const {
+  const proto::Fragment* fragment =
+      find_fragment(scope_.metadata.get_record(), index_.get_destaged_sequence() + 1);
+  return fragment != nullptr && fragment->is_sealed();
+}
+
+bool Destager::is_span_full() const {
+  const std::optional<SteadySpanLimits>& limits = pacer_.get_steady_limits();
+  return limits &&
+         get_size_after(index_.get_destaged_sequence()).divide_by(limits->start_size) >= 1;
+}
+
+// False if an operator or the volume's health may be waiting for the backlog.
+bool Destager::may_extend_span() const {
+  return loop_.get_cluster_version().allows(Release::kVersion2) && get_loss_status().is_ok() &&
+         !root_.legacy_layer && !has_sealed_backlog() &&
+         (root_.key_id == 0 || last_plaintext_sequence_ <= index_.get_destaged_sequence()) &&
+         !scope_.pending_snapshots.find_next_cut(index_.get_destaged_sequence());
+}
+
 bool Destager::is_commit_urgent() {
   cuts_.erase(cuts_.begin(), cuts_.upper_bound(index_.get_destaged_sequence()));
   // A discard in a full cluster should free its space at once.
-  return !cuts_.empty() || pacer_.is_under_pressure() || is_backend_full();
+  return !cuts_.empty() || pacer_.is_under_pressure() || is_backend_full() || has_sealed_backlog();
 }
 
 Future<> Destager::destage_continuously() {
@@ -142,26 +165,33 @@ Future<> Destager::destage_continuously() {
   co_await loop_.yield_to_requests();
   // A recovered record may have any age.
   Sequence due_sequence = index_.get_committed_sequence();
-  TimePoint dirty_time = loop_.get_time();  // No record above due_sequence is older.
-  Sequence end{};                           // Of the latest span.
+  // For the records above due_sequence.
+  SpanTimer timer(scope_.context.options.destage_delay, scope_.context.options.max_destage_delay);
+  timer.restart_timer(loop_.get_time());
+  Sequence end{};  // Of the latest span.
   ExpiredBlocks expired_blocks;
   bool has_overwritten_block = false;
   while (!scope_.is_ended) {
     const Sequence destaged = index_.get_destaged_sequence();
-    const TimePoint due_time = dirty_time + scope_.context.options.destage_delay;
-    if (destaged == index_.get_committed_sequence()) {
-      co_await became_dirty_.wait();
-      dirty_time = loop_.get_time();
+    const Sequence committed = index_.get_committed_sequence();
+    const TimePoint now = loop_.get_time();
+    if (destaged == committed) {
+      co_await has_new_work_.wait();
+      timer.restart_timer(loop_.get_time());
       continue;
     }
-    const bool is_urgent = is_commit_urgent();
-    if (destaged >= due_sequence && !is_urgent && loop_.get_time() < due_time) {
-      co_await wait_at_most(loop_, due_time - loop_.get_time(), became_urgent_.wait());
-      continue;
-    }
+    // It stays zero for the rest of an overdue backlog.
+    Duration write_duration{};
     if (destaged >= due_sequence) {
-      due_sequence = index_.get_committed_sequence();
-      dirty_time = loop_.get_time();
+      const TimePoint due_time =
+          timer.update_timer(index_.get_data_bytes(destaged, committed), may_extend_span(), now);
+      if (now < due_time && !is_commit_urgent() && !is_span_full()) {
+        co_await wait_at_most(loop_, due_time - now, became_urgent_.wait());
+        continue;
+      }
+      due_sequence = committed;
+      write_duration = timer.get_write_duration();
+      timer.restart_timer(now);
     }
     // A repeated span never shrinks, since the read cache may have its blocks already. One that
     // includes the overwrite of a damaged record does not need that record.
@@ -173,7 +203,7 @@ Future<> Destager::destage_continuously() {
     std::vector<DirtyExtent> unreadable_extents;
     {
       SpanReader span(scope_, contents_, expired_blocks, is_log_damage(status_));
-      status_ = co_await commit_span(span, end);
+      status_ = co_await commit_span(span, end, write_duration);
       unreadable_extents = span.get_unreadable_extents();
     }
     expired_blocks.erase(expired_blocks.begin(),
@@ -192,18 +222,36 @@ Future<> Destager::destage_continuously() {
 }
 
 Sequence Destager::find_span_end() const {
+  // Short spans free the log, and the copies of a sealed fragment, in smaller steps.
+  SpanKind kind = pacer_.get_steady_limits() ? SpanKind::kSteady : SpanKind::kLong;
+  if (pacer_.is_behind() || has_sealed_backlog() ||
+      !loop_.get_cluster_version().allows(Release::kVersion2)) {
+    kind = SpanKind::kShort;
+  }
+  const SpanSize max_size = compute_max_span_size(kind, callbacks_.get_usage().budget_bytes);
   const Sequence destaged = index_.get_destaged_sequence();
-  const std::uint64_t budget_bytes = callbacks_.get_usage().budget_bytes;
-  const std::uint64_t max_cost_bytes =
-      budget_bytes == 0 ? kMaxSpanCostBytes
-                        : std::clamp(budget_bytes / DestagePacer::kPressureDivisor,
-                                     kMinSpanCostBytes, kMaxSpanCostBytes);
   const auto counts = std::views::iota(
-      std::uint64_t{1}, std::min(index_.get_committed_sequence() - destaged, kMaxSpanRecordCount));
+      std::uint64_t{1},
+      std::min(index_.get_committed_sequence() - destaged, max_size.record_count));
   const auto count = std::ranges::partition_point(counts, [&](std::uint64_t record_count) {
-    return index_.get_cost_bytes(destaged, destaged + record_count) < max_cost_bytes;
+    return index_.get_cost_bytes(destaged, destaged + record_count) < max_size.cost_bytes;
   });
   return destaged + *count;
+}
+
+// A span follows the time, or the guest's later writes if those are ahead.
+Future<> Destager::wait_for_round(double staged_fraction) {
+  const TimePoint due_time =
+      progress_.start_time +
+      qos::to_duration(staged_fraction * qos::to_seconds(progress_.duration));
+  while (loop_.get_time() < due_time && !is_commit_urgent() && may_extend_span()) {
+    const std::optional<SteadySpanLimits>& limits = pacer_.get_steady_limits();
+    if (limits && get_size_after(progress_.end).divide_by(limits->growth_size) >= staged_fraction) {
+      co_return;
+    }
+    COUNT_PROBE("host.destage_round_delayed");
+    co_await wait_at_most(loop_, due_time - loop_.get_time(), has_new_work_.wait());
+  }
 }
 
 std::uint64_t Destager::get_max_round_io_count() const {
@@ -250,6 +298,10 @@ Future<Result<RootState>> Destager::commit_with_snapshots(Sequence end) {
 }
 
 Future<Result<std::vector<Extent>>> Destager::read_round(SpanReader& span) {
+  if (span.get_taken_count() < span.get_extent_count()) {
+    co_await wait_for_round(static_cast<double>(span.get_taken_count()) /
+                            static_cast<double>(span.get_extent_count()));
+  }
   std::optional<TimePoint> deadline;
   while (true) {
     Result<std::vector<Extent>> extents = co_await span.read_round(get_max_round_io_count());
@@ -264,13 +316,15 @@ Future<Result<std::vector<Extent>>> Destager::read_round(SpanReader& span) {
   }
 }
 
-Future<Status> Destager::commit_span(SpanReader& span, Sequence end) {
+Future<Status> Destager::commit_span(SpanReader& span, Sequence end, Duration write_duration) {
   const Sequence start = index_.get_destaged_sequence();
   co_await span.index_records(start, end);
   volume_.begin_commit(end);
   const std::size_t extent_count = span.get_extent_count();
   const TimePoint span_time = loop_.get_time();
-  progress_ = {start, end, span.get_block_count()};
+  const std::uint64_t round_count = span.get_block_count() / SpanReader::kMaxRoundBlockCount;
+  progress_ = {start, end, span.get_block_count(), 0, span_time,
+               compute_destage_duration(write_duration, round_count)};
   // The next round is read from the log while the previous one is written.
   Future<Status> write = Future<Status>::make_ready();
   for (bool is_last = false; !is_last;) {
@@ -311,6 +365,7 @@ Future<Status> Destager::commit_span(SpanReader& span, Sequence end) {
 
 void Destager::request_cut(Sequence cut) {
   cuts_.insert(cut);
+  has_new_work_.notify_all();
   became_urgent_.notify_all();
 }
 

@@ -13,9 +13,9 @@
 namespace twinblk {
 
 // Commits a volume's records to the backend. Each commit takes a span of the oldest records, and
-// writes the last version within that span of each of their blocks, in address order. So a root
+// writes the last version within that span of each of their blocks. So a root
 // describes the volume exactly as of its destaged sequence (B3).
-// journal/decisions/stripe-destage.md has the reasons.
+// journal/decisions/stripe-destage.md and long-spans.md have the reasons.
 class Destager {
  public:
   struct Callbacks {
@@ -37,6 +37,8 @@ class Destager {
   void handle_new_work();
   // Call after a record was added.
   void handle_commit();
+  // Call before such a record is added. The encryption of the volume waits for its destage.
+  void record_plaintext_commit(Sequence sequence) { last_plaintext_sequence_ = sequence; }
   // Destages through `cut` without delay, and lets no later record stand in for one of those (I18).
   void request_cut(Sequence cut);
 
@@ -56,16 +58,23 @@ class Destager {
     Sequence end{};
     std::uint64_t block_count = 0;
     double staged_fraction = 0;
+    TimePoint start_time;
+    Duration duration{};  // Its rounds are spread over this time.
   };
 
   void update_credit();
   Future<> destage_continuously();
   Future<> follow_root();
   void apply_root(const RootState& root);
+  SpanSize get_size_after(Sequence sequence) const;
+  bool has_sealed_backlog() const;
   bool is_commit_urgent();
+  bool is_span_full() const;
+  bool may_extend_span() const;
   Sequence find_span_end() const;
+  Future<> wait_for_round(double staged_fraction);
   std::uint64_t get_max_round_io_count() const;
-  Future<Status> commit_span(SpanReader& span, Sequence end);
+  Future<Status> commit_span(SpanReader& span, Sequence end, Duration write_duration);
   Future<Result<std::vector<Extent>>> read_round(SpanReader& span);
   Future<Status> write_extents(std::vector<Extent> extents);
   Future<Result<RootState>> commit_with_snapshots(Sequence end);
@@ -87,8 +96,9 @@ class Destager {
   // Admission counts the records through this one as freed. It advances with a commit's stripes.
   Sequence credited_sequence_{};
   mutable std::uint64_t counted_budget_bytes_ = 0;  // Its part of granted_budget_bytes.
+  Sequence last_plaintext_sequence_{};
   Progress progress_;
-  Condition became_dirty_;
+  Condition has_new_work_;
   Condition became_urgent_;
   LogDamageTracker damage_{scope_, index_, callbacks_.is_log_available};
   DestagePacer pacer_;

@@ -12,6 +12,7 @@ namespace {
 // Limits a volume's etcd writes while it has no working open fragment.
 constexpr Duration kMinStoreInterval = std::chrono::milliseconds(250);
 constexpr Duration kMaxAnchorDelay = std::chrono::seconds(10);
+constexpr std::uint64_t kRecordsPerSlice = 16384;
 
 }  // namespace
 
@@ -85,6 +86,10 @@ Future<> LogTrimmer::trim_through(Sequence sequence, RootVersion anchor) {
     if (has_copy_on_host(record, host) && std::ranges::count(trimmed_hosts, host) == 0) {
       tasks_.add_task(notify_copy(host, sequence));
     }
+  }
+  while (index_.get_trim_sequence() + kRecordsPerSlice < sequence) {
+    contents_.trim_records(index_.get_trim_sequence() + kRecordsPerSlice);
+    co_await loop_.yield_to_requests();
   }
   contents_.trim_records(std::max(sequence, index_.get_trim_sequence()));
   stored_anchor_ = merge_anchors(stored_anchor_, anchor);

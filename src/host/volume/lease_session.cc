@@ -224,7 +224,11 @@ void LeaseSession::handle_commit() {
   CommitQueue::Entry entry = commit_queue_->pop_record(write_pause_);
   statistics_.write_bytes += entry.is_tail_copy ? 0 : entry.data.bytes.get_size();
   if (entry.data.key_id == 0 && !entry.header.is_zero) {
-    encryption_->record_plaintext_commit(contents_->get_index().get_committed_sequence() + 1);
+    const Sequence sequence = contents_->get_index().get_committed_sequence() + 1;
+    encryption_->record_plaintext_commit(sequence);
+    if (destager_) {
+      destager_->record_plaintext_commit(sequence);
+    }
   }
   contents_->add_record(entry.header, std::move(entry.data));
   dirty_age_.record_commit(contents_->get_index(), scope_.context.monitor.get_sample_count());

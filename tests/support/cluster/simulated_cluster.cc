@@ -502,6 +502,7 @@ Future<Status> SimulatedCluster::start_host_shard(SimulatedNode& node, ShardOpti
       create_threaded_backend(std::move(links), *process.thread_assignment));
   HostOptions options{.shard = shard,
                       .destage_delay = options_.destage_delay,
+                      .max_destage_delay = options_.destage_delay,
                       .recent_data_bytes = options_.recent_data_bytes};
   options.usage_file = process.journal_files
                            .emplace_back(std::make_unique<SimulatedJournalFile>(

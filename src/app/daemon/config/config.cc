@@ -215,7 +215,13 @@ HostConfig read_host(const ConfigTable& root) {
       root.read_optional<std::uint64_t>("back_threads", make_integer_parser(1, kMaxShardCount));
   config.max_paid_iops =
       root.read_optional<std::uint64_t>("max_paid_iops", make_integer_parser(0, kMaxIops));
-  read_override(root, "destage_delay", options.destage_delay, parse_duration);
+  if (const auto delay = root.read_optional<Duration>("destage_delay", parse_duration)) {
+    options.destage_delay = options.max_destage_delay = *delay;
+  }
+  read_override(root, "max_destage_delay", options.max_destage_delay, parse_duration);
+  if (options.max_destage_delay < options.destage_delay) {
+    root.add_error("max_destage_delay", "it must be at least destage_delay");
+  }
   read_override(root, "slow_request_threshold", options.slow_request_threshold, parse_duration);
   if (options.slow_request_threshold < std::chrono::milliseconds(20)) {
     root.add_error("slow_request_threshold", "it must be at least 20ms");
