@@ -14,6 +14,10 @@ namespace {
 // Guest requests run between slices, which take about 10 microseconds.
 constexpr std::size_t kExtentsPerSlice = 32;
 constexpr std::size_t kListedExtentsPerSlice = 256;
+constexpr std::size_t kCopiedExtentsPerSlice = 2048;
+constexpr std::uint64_t kRecordsPerBucket = 512;
+// A part of a record takes two device reads, so the record is read whole if a batch needs this part.
+constexpr std::uint64_t kWholeRecordDivisor = 8;
 // One slice verifies a batch. The limits also bound the reads that a log write can queue behind.
 constexpr std::size_t kMaxBatchExtents = 16;
 constexpr std::uint64_t kMaxBatchBytes = 128 * kKiB;
@@ -37,12 +41,31 @@ Future<> SpanReader::index_records(Sequence start, Sequence end) {
     }
   }
   extents_.reserve(entries.size());
-  for (const auto& [last_block, entry] : entries) {
-    extents_.push_back(
-        {{entry.first_block, last_block - entry.first_block + 1ULL}, entry.sequence});
-    block_count_ += count_data_blocks(extents_.back());
-    if (extents_.size() % kListedExtentsPerSlice == 0) {
+  // A run of adjacent extents is in the bucket of its first one.
+  std::vector<std::vector<DirtyExtent>> buckets(divide_rounding_up(end - start, kRecordsPerBucket));
+  std::vector<DirtyExtent>* bucket = nullptr;
+  while (!entries.empty()) {
+    auto entry = entries.begin();
+    for (std::size_t count = 0; count < kListedExtentsPerSlice && entry != entries.end();
+         ++count, ++entry) {
+      const auto [first_block, sequence] = entry->second;
+      if (bucket == nullptr || bucket->back().range.get_end() != first_block) {
+        bucket = &buckets[(sequence - start - 1) / kRecordsPerBucket];
+      }
+      bucket->push_back({{first_block, entry->first - first_block + 1ULL}, sequence});
+      block_count_ += count_data_blocks(bucket->back());
+    }
+    entries.erase(entries.begin(), entry);
+    if (!entries.empty()) {
       co_await scope_.context.loop.yield_to_requests();
+    }
+  }
+  for (std::vector<DirtyExtent>& extents : buckets) {
+    for (const DirtyExtent& extent : std::exchange(extents, {})) {
+      extents_.push_back(extent);
+      if (extents_.size() % kCopiedExtentsPerSlice == 0) {
+        co_await scope_.context.loop.yield_to_requests();
+      }
     }
   }
 }
@@ -63,6 +86,9 @@ Future<Result<std::vector<Extent>>> SpanReader::read_round(std::uint64_t max_io_
     io_count += count_paid_ios(count * kBlockSize);
   }
   const std::span extents = std::span(extents_).subspan(first_index, taken_count_ - first_index);
+  // They are a few sorted runs, unless the round is repeated.
+  std::ranges::stable_sort(extents, {},
+                           [](const DirtyExtent& extent) { return extent.range.first; });
   Result<std::vector<Extent>> round = co_await read_extents(extents);
   if (is_log_damage(round.get_status()) && follows_damage_) {
     std::vector<DirtyExtent> failed_blocks;
@@ -207,23 +233,39 @@ Future<Result<Extent>> SpanReader::read_backlog_extent(DirtyExtent extent) {
   co_return Extent{extent.range, std::move(*data)};
 }
 
-// Fills the sources that are whole records, as far as the local copy delivers them in time.
+// Fills the sources that are much of a record, as far as the local copy delivers them in time.
 Future<> SpanReader::read_local_records(std::span<const LogSource> batch) {
   std::vector<RecordKey> keys;
-  std::vector<Extent*> outputs;
+  std::vector<std::span<const LogSource>> record_sources;
   std::uint64_t paid_io_count = 0;
-  for (const auto& [extent, output] : batch) {
-    const std::optional<RecordKey> key = scope_.log_reader.find_local_key(extent.sequence);
-    if (key && contents_.get_index().get_header(extent.sequence).range == extent.range) {
-      keys.push_back(*key);
-      outputs.push_back(output);
-      paid_io_count += count_paid_ios(extent.range.get_size_bytes());
+  while (!batch.empty()) {
+    const Sequence sequence = batch.front().extent.sequence;
+    std::size_t source_count = 0;
+    std::uint64_t block_count = 0;
+    while (source_count < batch.size() && batch[source_count].extent.sequence == sequence) {
+      block_count += batch[source_count++].extent.range.count;
     }
+    const BlockRange range = contents_.get_index().get_header(sequence).range;
+    if (const std::optional<RecordKey> key = scope_.log_reader.find_local_key(sequence);
+        key && block_count * kWholeRecordDivisor >= range.count) {
+      keys.push_back(*key);
+      record_sources.push_back(batch.first(source_count));
+      paid_io_count += count_paid_ios(range.get_size_bytes());
+    }
+    batch = batch.subspan(source_count);
   }
   std::vector<BlockData> records =
       co_await scope_.log_reader.read_local_records(std::move(keys), paid_io_count);
   for (std::size_t index = 0; index < records.size(); ++index) {
-    outputs[index]->data = std::move(records[index]);
+    BlockData& data = records[index];
+    for (const auto& [extent, output] : record_sources[index]) {
+      if (data.checksums.size() > extent.range.count) {
+        const BlockRange range = contents_.get_index().get_header(extent.sequence).range;
+        output->data = data.get_slice(extent.range.first - range.first, extent.range.count);
+      } else {
+        output->data = std::exchange(data, {});
+      }
+    }
   }
 }
 

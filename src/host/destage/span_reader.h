@@ -21,7 +21,9 @@ inline bool is_log_damage(const Status& status) {
   return status.get_code() == ErrorCode::kCorruption || status.get_code() == ErrorCode::kIoError;
 }
 
-// Reads the last version of each block within a span of records, in rounds of ascending addresses.
+// Reads the last version of each block within a span of records. The rounds follow the order of the
+// log, except that adjacent blocks stay together. So neighbouring records share a device read, and
+// the blocks that are often overwritten fill the last stripes, which soon become empty.
 // The records must not be trimmed meanwhile. It outlives its Futures.
 class SpanReader {
  public:
@@ -72,7 +74,7 @@ class SpanReader {
   const ExpiredBlocks& expired_blocks_;
   bool follows_damage_;
   std::vector<DirtyExtent> unreadable_extents_;
-  std::vector<DirtyExtent> extents_;  // In address order.
+  std::vector<DirtyExtent> extents_;  // In the order of the rounds.
   std::size_t taken_count_ = 0;
   std::uint64_t block_count_ = 0;
 };

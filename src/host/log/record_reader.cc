@@ -10,7 +10,8 @@ namespace twinblk::log_internal {
 namespace {
 
 // Reading this many pages in vain costs less than another device read.
-constexpr std::uint64_t kMaxGapPages = 2;
+constexpr std::uint64_t kMaxGapPages = 16;
+constexpr std::uint64_t kMaxRetainedFactor = 3;
 constexpr Duration kHungReadTimeout = std::chrono::seconds(10);
 
 struct RequestedRecord {
@@ -24,6 +25,7 @@ struct RecordRun {
   BlockRange pages;
   absl::InlinedVector<RequestedRecord, 1> records;
   Future<Result<Buffer>> bytes;
+  std::uint64_t data_page_count = 0;  // Of `records`.
 };
 
 using HungReadKey = decltype(LogState::hung_read_counts)::key_type;
@@ -61,21 +63,29 @@ bool includes_hung_page(const LogState& state, const RecordSlot& slot) {
 
 std::vector<RecordRun> find_runs(const LogState& state, const std::vector<RecordKey>& keys) {
   const std::uint64_t max_gap_pages = state.hung_read_counts.empty() ? kMaxGapPages : 0;
-  std::vector<RecordRun> runs;
+  std::vector<RequestedRecord> records;
+  records.reserve(keys.size());
   for (std::size_t index = 0; index < keys.size(); ++index) {
     const RecordSlot* slot = state.index.find_slot(keys[index]);
-    if (slot == nullptr || slot->type != EntryType::kData || find_suspect_pages(state, *slot)) {
-      continue;
+    if (slot != nullptr && slot->type == EntryType::kData && !find_suspect_pages(state, *slot)) {
+      records.push_back({index, *slot});
     }
-    const std::uint32_t segment_index = state.geometry.get_segment_index(slot->page);
+  }
+  // Small and large records are in different segments.
+  std::ranges::sort(records, {}, [](const RequestedRecord& record) { return record.slot.page; });
+  std::vector<RecordRun> runs;
+  for (const RequestedRecord& record : records) {
+    const RecordSlot& slot = record.slot;
+    const std::uint32_t segment_index = state.geometry.get_segment_index(slot.page);
     if (runs.empty() || runs.back().segment_index != segment_index ||
-        slot->page < runs.back().pages.get_end() ||
-        slot->page > runs.back().pages.get_end() + max_gap_pages) {
-      runs.push_back({segment_index, {slot->page, 0}});
+        slot.page < runs.back().pages.get_end() ||
+        slot.page > runs.back().pages.get_end() + max_gap_pages) {
+      runs.push_back({segment_index, {slot.page, 0}});
     }
     RecordRun& run = runs.back();
-    run.pages.count = slot->page + slot->get_data_page_count() - run.pages.first;
-    run.records.push_back({index, *slot});
+    run.pages.count = slot.page + slot.get_data_page_count() - run.pages.first;
+    run.data_page_count += slot.get_data_page_count();
+    run.records.push_back(record);
   }
   return runs;
 }
@@ -97,6 +107,10 @@ Future<> extract_intact_records(LogState& state, RecordRun& run, std::uint64_t& 
     }
     Buffer record_bytes = bytes->get_slice((slot.page - run.pages.first) * kBlockSize,
                                            slot.get_data_page_count() * kBlockSize);
+    // A slice would retain the gaps.
+    if (run.pages.count > kMaxRetainedFactor * run.data_page_count) {
+      record_bytes = Buffer::copy_from(record_bytes.get_bytes());
+    }
     std::optional<BlockData> data =
         co_await verify_digest_in_slices(state.loop, std::move(record_bytes), slot);
     output[record.output_index] = std::move(data).value_or(BlockData());
