@@ -22,8 +22,7 @@ inline bool is_log_damage(const Status& status) {
 }
 
 // Reads the last version of each block within a span of records. The rounds follow the order of the
-// log, except that adjacent blocks stay together. So neighbouring records share a device read, and
-// the blocks that are often overwritten fill the last stripes, which soon become empty.
+// log, except that adjacent blocks stay together. So neighbouring records share a device read.
 // The records must not be trimmed meanwhile. It outlives its Futures.
 class SpanReader {
  public:

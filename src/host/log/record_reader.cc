@@ -10,7 +10,7 @@ namespace twinblk::log_internal {
 namespace {
 
 // Reading this many pages in vain costs less than another device read.
-constexpr std::uint64_t kMaxGapPages = 16;
+constexpr std::uint64_t kMaxGapPages = 12;
 constexpr std::uint64_t kMaxRetainedFactor = 3;
 constexpr Duration kHungReadTimeout = std::chrono::seconds(10);
 

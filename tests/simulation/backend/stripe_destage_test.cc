@@ -71,7 +71,7 @@ TEST_F(StripeDestageTest, DirtyDataIsCommittedWithinTheDelayAndNotBefore) {
 // B3. The backlog needs several commits, and later records overwrite each block of the first ones.
 TEST_F(StripeDestageTest, RootIsTheVolumeAsOfItsDestagedSequence) {
   constexpr std::uint64_t kBlockCount = 7;
-  constexpr std::uint64_t kWriteCount = 120;
+  constexpr std::uint64_t kWriteCount = 240;
   start_cluster();
   set_backend_reachable(*owner, false);
   for (std::uint64_t sequence = 1; sequence <= kWriteCount; ++sequence) {
@@ -247,7 +247,7 @@ TEST_F(StripeDestageTest, OverwriteOfAnUnreadableRecordLetsDestageContinue) {
     }
   }
   const std::uint64_t failure_count = get_probe_counter("host.destage_round_failed");
-  for (std::uint64_t block = 1; block <= 64; ++block) {
+  for (std::uint64_t block = 1; block <= 128; ++block) {
     ASSERT_OK(write_block(*owner, block, 1));
   }
   ASSERT_GT(get_probe_counter("host.destage_round_failed"), failure_count);
