@@ -258,7 +258,9 @@ class PolledGroupCache final : public GroupCache {
       changed_.notify_all();
     }
     // While no manager answers, only this tells an idle host that others fill the cluster (B8).
-    for (const auto& [drive_id, available_bytes] : update.own_available_bytes()) {
+    // The order affects the share, and that of a Protobuf map differs between processes.
+    for (const auto& [drive_id, available_bytes] : std::map<std::uint64_t, std::uint64_t>(
+             update.own_available_bytes().begin(), update.own_available_bytes().end())) {
       record_available_bytes(DriveId{drive_id}, available_bytes);
     }
     return {};
