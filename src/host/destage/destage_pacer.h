@@ -71,7 +71,7 @@ class DestagePacer {
   qos::RateMeter paid_io_meter_{kMeterTimeConstant};
   qos::RateMeter cost_meter_{kMeterTimeConstant};
   std::optional<SteadySpanLimits> steady_limits_;
-  double backlog_share_ = 0;     // For VolumeRate::destage_share.
+  double backlog_share_ = 0;  // For VolumeRate::destage_share.
   double overhead_ratio_ = 0;
   BackendThrottling throttling_;
   TimePoint throttling_expiry_;

@@ -57,7 +57,7 @@ void Destager::handle_commit() {
 void Destager::handle_new_work() {
   has_new_work_.notify_all();
   pacer_.update_rate();
-  if (pacer_.get_rate().is_destage_urgent || is_span_full() || has_sealed_backlog()) {
+  if (pacer_.get_rate().is_destage_urgent || is_span_full() || is_backlog_awaited()) {
     became_urgent_.notify_all();
   }
 }
@@ -140,6 +140,17 @@ bool Destager::has_sealed_backlog() const {
   return fragment != nullptr && fragment->is_sealed();
 }
 
+bool Destager::has_pending_snapshot() const {
+  return scope_.pending_snapshots.find_next_cut(index_.get_destaged_sequence()).has_value();
+}
+
+// With a fixed delay, a snapshot waits for that like any write.
+bool Destager::is_backlog_awaited() const {
+  const HostOptions& options = scope_.context.options;
+  return has_sealed_backlog() ||
+         (options.max_destage_delay > options.destage_delay && has_pending_snapshot());
+}
+
 bool Destager::is_span_full() const {
   const std::optional<SteadySpanLimits>& limits = pacer_.get_steady_limits();
   return limits &&
@@ -149,15 +160,15 @@ bool Destager::is_span_full() const {
 // False if an operator or the volume's health may be waiting for the backlog.
 bool Destager::may_extend_span() const {
   return loop_.get_cluster_version().allows(Release::kVersion2) && get_loss_status().is_ok() &&
-         !root_.legacy_layer && !has_sealed_backlog() &&
+         !root_.legacy_layer &&
          (root_.key_id == 0 || last_plaintext_sequence_ <= index_.get_destaged_sequence()) &&
-         !scope_.pending_snapshots.find_next_cut(index_.get_destaged_sequence());
+         !has_pending_snapshot();
 }
 
 bool Destager::is_commit_urgent() {
   cuts_.erase(cuts_.begin(), cuts_.upper_bound(index_.get_destaged_sequence()));
   // A discard in a full cluster should free its space at once.
-  return !cuts_.empty() || pacer_.is_under_pressure() || is_backend_full() || has_sealed_backlog();
+  return !cuts_.empty() || pacer_.is_under_pressure() || is_backend_full() || is_backlog_awaited();
 }
 
 Future<> Destager::destage_continuously() {
@@ -230,9 +241,9 @@ Sequence Destager::find_span_end() const {
   }
   const SpanSize max_size = compute_max_span_size(kind, callbacks_.get_usage().budget_bytes);
   const Sequence destaged = index_.get_destaged_sequence();
-  const auto counts = std::views::iota(
-      std::uint64_t{1},
-      std::min(index_.get_committed_sequence() - destaged, max_size.record_count));
+  const auto counts =
+      std::views::iota(std::uint64_t{1},
+                       std::min(index_.get_committed_sequence() - destaged, max_size.record_count));
   const auto count = std::ranges::partition_point(counts, [&](std::uint64_t record_count) {
     return index_.get_cost_bytes(destaged, destaged + record_count) < max_size.cost_bytes;
   });
@@ -323,8 +334,8 @@ Future<Status> Destager::commit_span(SpanReader& span, Sequence end, Duration wr
   const std::size_t extent_count = span.get_extent_count();
   const TimePoint span_time = loop_.get_time();
   const std::uint64_t round_count = span.get_block_count() / SpanReader::kMaxRoundBlockCount;
-  progress_ = {start, end, span.get_block_count(), 0, span_time,
-               compute_destage_duration(write_duration, round_count)};
+  progress_ = {start, end,       span.get_block_count(),
+               0,     span_time, compute_destage_duration(write_duration, round_count)};
   // The next round is read from the log while the previous one is written.
   Future<Status> write = Future<Status>::make_ready();
   for (bool is_last = false; !is_last;) {

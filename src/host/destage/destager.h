@@ -68,6 +68,8 @@ class Destager {
   void apply_root(const RootState& root);
   SpanSize get_size_after(Sequence sequence) const;
   bool has_sealed_backlog() const;
+  bool has_pending_snapshot() const;
+  bool is_backlog_awaited() const;
   bool is_commit_urgent();
   bool is_span_full() const;
   bool may_extend_span() const;

@@ -71,7 +71,8 @@ SpanSize compute_max_span_size(SpanKind kind, std::uint64_t budget_bytes) {
   SpanSize size =
       kind == SpanKind::kShort ? kMaxShortSize : SpanSize{kMaxLongCostBytes, UINT32_MAX};
   if (kind != SpanKind::kSteady && budget_bytes != 0) {
-    size.cost_bytes = std::clamp(budget_bytes / kPressureDivisor, kMinSpanCostBytes, size.cost_bytes);
+    size.cost_bytes =
+        std::clamp(budget_bytes / kPressureDivisor, kMinSpanCostBytes, size.cost_bytes);
   }
   return size;
 }

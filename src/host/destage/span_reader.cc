@@ -16,7 +16,8 @@ constexpr std::size_t kExtentsPerSlice = 32;
 constexpr std::size_t kListedExtentsPerSlice = 256;
 constexpr std::size_t kCopiedExtentsPerSlice = 2048;
 constexpr std::uint64_t kRecordsPerBucket = 512;
-// A part of a record takes two device reads, so the record is read whole if a batch needs this part.
+// A part of a record takes two device reads, so the record is read whole if a batch needs this
+// part.
 constexpr std::uint64_t kWholeRecordDivisor = 8;
 // One slice verifies a batch. The limits also bound the reads that a log write can queue behind.
 constexpr std::size_t kMaxBatchExtents = 16;

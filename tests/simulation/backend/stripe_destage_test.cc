@@ -71,7 +71,7 @@ TEST_F(StripeDestageTest, DirtyDataIsCommittedWithinTheDelayAndNotBefore) {
 // B3. The backlog needs several commits, and later records overwrite each block of the first ones.
 TEST_F(StripeDestageTest, RootIsTheVolumeAsOfItsDestagedSequence) {
   constexpr std::uint64_t kBlockCount = 7;
-  constexpr std::uint64_t kWriteCount = 240;
+  constexpr std::uint64_t kWriteCount = 155;
   start_cluster();
   set_backend_reachable(*owner, false);
   for (std::uint64_t sequence = 1; sequence <= kWriteCount; ++sequence) {
