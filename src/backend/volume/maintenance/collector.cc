@@ -1,9 +1,9 @@
 #include "backend/volume/maintenance/collector.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <memory>
 #include <utility>
 
 #include "backend/volume/committer.h"
@@ -17,10 +17,10 @@ namespace {
 // The garbage may exceed its allowance by this part of it, and these stripes.
 constexpr double kMaxExcessFraction = 0.2;
 constexpr double kMaxExcessStripeCount = 16;
-// Dead pages between live ones are read too if that saves a device operation.
-constexpr std::uint32_t kMaxGapPageCount = 2;
-// The blocks of this many full stripes are sorted together.
+// The blocks of up to this many full stripes are sorted together, as one group.
 constexpr std::uint32_t kSortedStripeCount = 8;
+// One group is read while the previous one is written, so even a short round has several.
+constexpr std::uint64_t kMinGroupCount = 3;
 constexpr std::size_t kMaxConcurrentVictimCount = 64;
 
 struct LiveBlock {
@@ -56,29 +56,24 @@ Future<VictimBlocks> read_live_blocks(VolumeContext& context, const LiveStripe& 
   }
   co_await context.loop.yield_to_requests();
   std::vector<RunRequest> requests;
-  std::vector<std::pair<std::size_t, MapEntry>> live_entries;  // With the index of the request.
-  requests.reserve(summary->size());
+  std::vector<MapEntry> live_entries;
+  requests.reserve(stripe.live_page_count);
   live_entries.reserve(stripe.live_page_count);
   for (const MapEntry& entry : *summary) {
-    if (!is_live_entry(context, stripe, entry)) {
-      continue;
+    if (is_live_entry(context, stripe, entry)) {
+      requests.push_back(
+          {stripe.descriptor.stored.pointer, {get_page(entry.location), {entry.checksum}}});
+      live_entries.push_back(entry);
     }
-    const std::uint32_t page = get_page(entry.location);
-    const std::uint32_t gap_start = requests.empty() ? page : requests.back().run.first_page + 1;
-    for (std::uint32_t next = page - gap_start <= kMaxGapPageCount ? gap_start : page; next <= page;
-         ++next) {
-      requests.push_back({stripe.descriptor.stored.pointer, {next, {(*summary)[next].checksum}}});
-    }
-    live_entries.emplace_back(requests.size() - 1, entry);
   }
   std::vector<Result<Buffer>> pages =
       co_await read_runs(context.store, std::move(requests), Traffic::kBackground,
                          context.loop.sleep_for(kBackgroundReadTimeout));
   co_await context.loop.yield_to_requests();
   result.blocks.reserve(live_entries.size());
-  for (const auto& [index, entry] : live_entries) {
+  for (std::size_t index = 0; index < pages.size(); ++index) {
     if (pages[index].is_ok()) {
-      result.blocks.push_back({entry, *std::move(pages[index]), stripe.descriptor.key_id});
+      result.blocks.push_back({live_entries[index], *std::move(pages[index]), stripe.descriptor.key_id});
     } else {
       result.status = pages[index].get_status();
     }
@@ -89,6 +84,37 @@ Future<VictimBlocks> read_live_blocks(VolumeContext& context, const LiveStripe& 
   co_return std::move(result);
 }
 
+// The reads of one group of victims. Their memory counts as used while it exists.
+class GroupRead {
+ public:
+  GroupRead(VolumeContext& context, std::span<const Ordinal> victims)
+      : context_(context), victims_(victims) {
+    for (const Ordinal ordinal : victims) {
+      const LiveStripe& stripe = *context.stripes.find_stripe(ordinal);
+      buffer_bytes_ += stripe.live_page_count * kBlockSize;
+      reads_.push_back(read_live_blocks(context, stripe));
+    }
+    context.memory.add_buffer_usage(buffer_bytes_);
+  }
+  GroupRead(const GroupRead&) = delete;
+  GroupRead& operator=(const GroupRead&) = delete;
+  ~GroupRead() { context_.memory.remove_buffer_usage(buffer_bytes_); }
+
+  std::span<const Ordinal> get_victims() const { return victims_; }
+  Future<VictimBlocks>& get_read(std::size_t index) { return reads_[index]; }
+  Future<> wait_for_reads() {
+    for (Future<VictimBlocks>& read : reads_) {
+      co_await wait_for_any(read);
+    }
+  }
+
+ private:
+  VolumeContext& context_;
+  std::span<const Ordinal> victims_;
+  std::uint64_t buffer_bytes_ = 0;
+  std::vector<Future<VictimBlocks>> reads_;
+};
+
 class CollectionRound {
  public:
   CollectionRound(VolumeContext& context, GroupId target_group_id)
@@ -97,12 +123,7 @@ class CollectionRound {
   }
 
   Future<CollectionResult> collect_victims(std::span<const Ordinal> victims) {
-    while (!victims.empty() && context_.failure.is_ok() && batch_.get_status().is_ok()) {
-      const std::span<const Ordinal> group = victims.first(count_next_group(victims));
-      victims = victims.subspan(group.size());
-      update_destage_credit();
-      co_await relocate_blocks(group);
-    }
+    co_await relocate_victims(victims);
     if (relocations_.is_empty() && emptied_stripes_.empty()) {
       co_return context_.failure.is_ok() ? CollectionResult::kFreedSpace
                                          : CollectionResult::kNoGain;
@@ -126,16 +147,38 @@ class CollectionRound {
   }
 
  private:
-  std::size_t count_next_group(std::span<const Ordinal> victims) {
+  Future<> relocate_victims(std::span<const Ordinal> victims) {
+    std::uint64_t block_count = 0;
+    for (const Ordinal ordinal : victims) {
+      block_count += context_.stripes.find_stripe(ordinal)->live_page_count;
+    }
+    std::unique_ptr<GroupRead> next;
+    while ((next || !victims.empty()) && context_.failure.is_ok() && batch_.get_status().is_ok()) {
+      update_destage_credit();
+      const std::unique_ptr<GroupRead> group =
+          next ? std::exchange(next, nullptr) : read_next_group(victims, block_count);
+      co_await group->wait_for_reads();
+      if (!victims.empty() && context_.memory.has_spare_buffers()) {
+        next = read_next_group(victims, block_count);
+      }
+      co_await relocate_blocks(*group);
+    }
+  }
+
+  // Removes the group from the start of `victims`.
+  std::unique_ptr<GroupRead> read_next_group(std::span<const Ordinal>& victims,
+                                             std::uint64_t round_block_count) {
+    const std::uint64_t stripe_size = context_.options.stripe_data_page_count;
     const std::uint64_t max_block_count =
-        std::uint64_t{context_.options.stripe_data_page_count} *
-        (context_.memory.has_spare_buffers() ? kSortedStripeCount : 1);
+        std::clamp(round_block_count / kMinGroupCount, stripe_size,
+                   stripe_size * (context_.memory.has_spare_buffers() ? kSortedStripeCount : 1));
     std::size_t count = 0;
     for (std::uint64_t block_count = 0; count < victims.size() && block_count < max_block_count &&
                                         count < kMaxConcurrentVictimCount;) {
       block_count += context_.stripes.find_stripe(victims[count++])->live_page_count;
     }
-    return count;
+    return std::make_unique<GroupRead>(context_,
+                                       std::exchange(victims, victims.subspan(count)).first(count));
   }
 
   // Near the limit of the garbage, destage may write what remains below it. Above the limit, as
@@ -161,23 +204,13 @@ class CollectionRound {
     freed_page_count_ = 0;
   }
 
-  Future<> relocate_blocks(std::span<const Ordinal> victims) {
-    std::vector<Future<VictimBlocks>> reads;
-    std::uint64_t buffer_bytes = 0;
-    for (const Ordinal ordinal : victims) {
-      const LiveStripe& stripe = *context_.stripes.find_stripe(ordinal);
-      buffer_bytes += stripe.live_page_count * kBlockSize;
-      reads.push_back(read_live_blocks(context_, stripe));
-    }
-    context_.memory.add_buffer_usage(buffer_bytes);
-    const absl::Cleanup release_buffers = [this, buffer_bytes] {
-      context_.memory.remove_buffer_usage(buffer_bytes);
-    };
+  Future<> relocate_blocks(GroupRead& group) {
+    const std::span<const Ordinal> victims = group.get_victims();
     std::vector<std::vector<LiveBlock>> block_lists;
     std::size_t block_count = 0;
     double origin_sum = 0;
     for (std::size_t index = 0; index < victims.size(); ++index) {
-      VictimBlocks victim = co_await reads[index];
+      VictimBlocks victim = group.get_read(index).take_value();
       LiveStripe& stripe = *context_.stripes.find_stripe(victims[index]);
       record_victim(stripe, victim);
       origin_sum += static_cast<double>(to_integer(stripe.descriptor.origin)) *
