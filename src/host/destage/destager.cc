@@ -26,7 +26,8 @@ constexpr Duration kRetryInterval = std::chrono::milliseconds(100);
 constexpr Duration kRoundRetryTimeout = std::chrono::seconds(2);
 constexpr Duration kStalledWriteDuration = std::chrono::seconds(10);
 // The free space never shrinks a budget below this, until it stops all writes.
-constexpr std::uint64_t kMinSpaceBudgetBytes = kMiB;
+constexpr std::uint64_t kMinSpaceBudgetBytes = kMiB * kCreditDivisor / (kCreditDivisor - 1);
+constexpr std::uint64_t kMinFullStripeBudgetBytes = 32 * kMiB;
 
 }  // namespace
 
@@ -72,6 +73,21 @@ Status Destager::get_status() const {
   return status_;
 }
 
+double Destager::compute_space_fraction() const {
+  const ShardContext& context = scope_.context;
+  const std::uint64_t host_limit_bytes =
+      std::max(context.dirty_limit_bytes, context.granted_budget_bytes) *
+      context.options.shard.shard_count;
+  return static_cast<double>(root_.host_share_bytes) / static_cast<double>(host_limit_bytes);
+}
+
+// A quarter of such a budget makes undersized stripes, which collection has to copy again, and so
+// many commits that they wait for checkpoints.
+bool Destager::has_little_space() const {
+  return compute_space_fraction() < 1 &&
+         callbacks_.get_usage().budget_bytes < kMinFullStripeBudgetBytes;
+}
+
 void Destager::adjust_usage(DirtyUsage& usage) const {
   ShardContext& context = scope_.context;
   context.granted_budget_bytes -= std::exchange(counted_budget_bytes_, usage.budget_bytes);
@@ -80,6 +96,12 @@ void Destager::adjust_usage(DirtyUsage& usage) const {
   const Sequence trimmed = index_.get_trim_sequence();
   // A budget that is mostly a reserve for stalls has short spans.
   const bool is_small = usage.get_burst_fraction(pacer_.get_rate().paid_iops) < 0.5;
+  // B8: all budgets of the host together, with their credits, stay within its share of the space.
+  if (const double fraction = compute_space_fraction(); fraction < 1) {
+    usage.budget_bytes =
+        std::clamp(static_cast<std::uint64_t>(fraction * static_cast<double>(usage.budget_bytes)),
+                   std::min(usage.budget_bytes, kMinSpaceBudgetBytes), usage.budget_bytes);
+  }
   const std::uint64_t max_credit_bytes = usage.budget_bytes / kCreditDivisor / (is_small ? 2 : 1);
   usage.budget_bytes -= max_credit_bytes;
   if (credited_sequence_ > trimmed) {
@@ -87,18 +109,6 @@ void Destager::adjust_usage(DirtyUsage& usage) const {
         std::min(index_.get_cost_bytes(trimmed, credited_sequence_), max_credit_bytes);
     usage.cost_bytes -= usage.credited_bytes;
     usage.record_count -= std::min(credited_sequence_ - trimmed, kMaxCreditedRecordCount);
-  }
-
-  // B8: all budgets of the host together stay within its share of the free space.
-  const std::uint64_t host_limit_bytes =
-      std::max(context.dirty_limit_bytes, context.granted_budget_bytes) *
-      context.options.shard.shard_count;
-  if (root_.host_share_bytes < host_limit_bytes) {
-    const double fraction =
-        static_cast<double>(root_.host_share_bytes) / static_cast<double>(host_limit_bytes);
-    usage.budget_bytes =
-        std::clamp(static_cast<std::uint64_t>(fraction * static_cast<double>(usage.budget_bytes)),
-                   std::min(usage.budget_bytes, kMinSpaceBudgetBytes), usage.budget_bytes);
   }
   usage.admits_only_discards = is_backend_full();
   usage.is_space_exhausted = root_.is_space_exhausted;
@@ -168,7 +178,8 @@ bool Destager::may_extend_span() const {
 bool Destager::is_commit_urgent() {
   cuts_.erase(cuts_.begin(), cuts_.upper_bound(index_.get_destaged_sequence()));
   // A discard in a full cluster should free its space at once.
-  return !cuts_.empty() || pacer_.is_under_pressure() || is_backend_full() || is_backlog_awaited();
+  return !cuts_.empty() || (has_little_space() ? pacer_.is_behind() : pacer_.is_under_pressure()) ||
+         is_backend_full() || is_backlog_awaited();
 }
 
 Future<> Destager::destage_continuously() {
@@ -239,7 +250,8 @@ Sequence Destager::find_span_end() const {
       !loop_.get_cluster_version().allows(Release::kVersion2)) {
     kind = SpanKind::kShort;
   }
-  const SpanSize max_size = compute_max_span_size(kind, callbacks_.get_usage().budget_bytes);
+  const SpanSize max_size = compute_max_span_size(
+      kind, callbacks_.get_usage().budget_bytes * (has_little_space() ? 2 : 1));
   const Sequence destaged = index_.get_destaged_sequence();
   const auto counts =
       std::views::iota(std::uint64_t{1},

@@ -62,6 +62,9 @@ class Destager {
     Duration duration{};  // Its rounds are spread over this time.
   };
 
+  // The part of the host's budgets that its share of the free space covers. It may exceed 1.
+  double compute_space_fraction() const;
+  bool has_little_space() const;
   void update_credit();
   Future<> destage_continuously();
   Future<> follow_root();

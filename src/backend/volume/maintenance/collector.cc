@@ -73,7 +73,8 @@ Future<VictimBlocks> read_live_blocks(VolumeContext& context, const LiveStripe& 
   result.blocks.reserve(live_entries.size());
   for (std::size_t index = 0; index < pages.size(); ++index) {
     if (pages[index].is_ok()) {
-      result.blocks.push_back({live_entries[index], *std::move(pages[index]), stripe.descriptor.key_id});
+      result.blocks.push_back(
+          {live_entries[index], *std::move(pages[index]), stripe.descriptor.key_id});
     } else {
       result.status = pages[index].get_status();
     }
