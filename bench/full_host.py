@@ -49,7 +49,10 @@ SMALL_SIZES = FullHostSizes(4 * GIB, 6 * GIB, 4 * GIB, 6 * GIB, warm_up_seconds=
 
 
 def compute_large_sizes(scale: float) -> FullHostSizes:
-    """A production host with time divided by 5 and space by 170. `scale` multiplies both."""
+    """A production host with time divided by 5 and space by 170. `scale` multiplies both.
+
+    The dirty budgets end most spans before the delays do.
+    """
     def scale_size(size_bytes: int) -> int:
         return round(size_bytes * scale / MIB) * MIB
 
@@ -57,6 +60,7 @@ def compute_large_sizes(scale: float) -> FullHostSizes:
         scale_size(19 * GB), scale_size(24 * GB), scale_size(10 * GB), scale_size(3 * GB),
         warm_up_seconds=round(160 * scale), zipf_exponent=0.95,
         host_keys={"dirty_fraction": "0.25", "destage_delay": f"'{round(2000 * scale)}ms'",
+                   "max_destage_delay": f"'{round(60_000 * scale)}ms'",
                    "recent_data_size": str(round(26 * MIB * scale)),
                    "leaf_cache_size": str(round(4e6 * scale))})
 

@@ -68,6 +68,7 @@ def test_valid_file_is_accepted_from_any_directory(config_path: Path, text: str)
         ("shards = 2", "back_threads = 0", ":5: back_threads: '0' is not an integer from 1 to 64"),
         ("shards = 2", "shards = true", ":5: shards: expected a number"),
         ("shards = 2", "destage_delay = 200", ":5: destage_delay: '200' is not a duration"),
+        ("shards = 2", 'max_destage_delay = "5s"', ":5: max_destage_delay: it must be at least"),
         ("shards = 2", 'leaf_cache_size = "4KiB"', ":5: leaf_cache_size: '4KiB' is not a size"),
         ("shards = 2", f'socket_directory = "/{"d" * 90}"', ":5: socket_directory: "),
         ('data_directory = "data"', "", "exactly one of this key and device.path"),
