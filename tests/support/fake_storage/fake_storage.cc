@@ -98,13 +98,19 @@ Result<std::vector<Buffer>> read_runs(FakeStorage& storage, const StripePointer&
   const FakeStripe& stripe = found->second;
   std::vector<Buffer> buffers;
   std::uint32_t page = 0;
-  PageRun joined;  // Adjacent runs share a device operation.
+  // Runs of a unit that are this close share a device operation. The client's limit is higher,
+  // which gives fewer operations and more bytes (journal/decisions/long-spans.md).
+  constexpr std::uint32_t kMaxGapPageCount = 2;
+  const std::uint32_t unit_page_count = stripe.stored.code.get_unit_page_count(pointer.page_count);
+  PageRun joined;
   for (const PageRun& run : runs) {
     CHECK(run.first_page >= page && !run.checksums.empty() &&
           run.first_page + run.checksums.size() <= pointer.page_count);
-    joined.first_page = run.first_page - static_cast<std::uint32_t>(joined.checksums.size());
-    joined.checksums.insert(joined.checksums.end(), run.checksums.begin(), run.checksums.end());
-    if (&run == &runs.back() || (&run + 1)->first_page != run.first_page + run.checksums.size()) {
+    joined.first_page = joined.checksums.empty() ? run.first_page : joined.first_page;
+    const std::size_t end_page = run.first_page + run.checksums.size();
+    joined.checksums.resize(end_page - joined.first_page);
+    if (&run == &runs.back() || (&run + 1)->first_page > end_page + kMaxGapPageCount ||
+        (&run + 1)->first_page / unit_page_count != (end_page - 1) / unit_page_count) {
       count_read(storage.counters, stripe.stored, std::exchange(joined, {}));
     }
     page = run.first_page;
