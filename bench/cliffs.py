@@ -216,6 +216,22 @@ def measure_light_writer(settings: Settings) -> Figures:
         / get_group(run)["write"]["count"] / BLOCK_BYTES, 2)}
 
 
+def measure_steady_writer(settings: Settings) -> Figures:
+    """Skewed writes, 1,000 a second, to an empty volume whose dirty budget limits no span."""
+    with start_loaded_cluster(settings, "--cache-size", "5GiB", "--host-shards", 1,
+                              "--dirty-fraction", 0.35) as loaded:
+        volume = loaded.create_volume()
+        first = loaded.wait_until_idle()
+        workload = make_workload(volume, 300 * GIB, requests_per_second=1000, zipf_exponent=0.99)
+        writes = get_group(loaded.run_loads([workload], round(180 * settings.scale)))["write"]
+        volume.destage()
+        last = loaded.wait_until_idle()
+    costs = {name: (last[name] - first[name]) / writes["count"] for name in first}
+    return {"steady_backend_bytes_per_byte": round(costs["written_bytes"] / BLOCK_BYTES, 2),
+            "steady_back_us_per_write": round(costs["back_cpu_seconds"] * 1e6, 1),
+            "steady_write_p99_us": round(writes["p99_us"])}
+
+
 def measure_garbage(settings: Settings) -> Figures:
     """The raw space of a busy volume, the cost of its detach, and its space after a light load."""
     with start_loaded_cluster(settings, "--cache-size", "1GiB") as loaded:
@@ -274,8 +290,9 @@ def measure_misaligned(settings: Settings) -> Figures:
 SCENARIOS: dict[str, Callable[[Settings], Figures]] = {
     function.__name__.removeprefix("measure_").replace("_", "-"): function
     for function in (measure_throughput, measure_scan, measure_heavy_writer, measure_full_cluster,
-                     measure_large_map, measure_clone_chain, measure_light_writer, measure_garbage,
-                     measure_shard_choice, measure_misaligned)}
+                     measure_large_map, measure_clone_chain, measure_light_writer,
+                     measure_steady_writer, measure_garbage, measure_shard_choice,
+                     measure_misaligned)}
 
 
 def list_missed_targets(figures: Figures) -> dict[str, float]:

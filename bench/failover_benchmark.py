@@ -70,49 +70,68 @@ def measure_takeover(scenario: FaultScenario, fault: str) -> Milliseconds:
     return result
 
 
-def run_fio(volume: Volume, record_bytes: int, size_bytes: int, option: str) -> None:
+def run_fio(volume: Volume, record_bytes: int, size_bytes: int, *options: str) -> None:
     run_program(
         "fio", "--name=dirty", "--ioengine=nbd", f"--uri={volume.nbd_uri}", "--rw=randwrite",
         f"--bs={record_bytes}", f"--size={size_bytes}", "--verify=crc32c", "--verify_state_save=0",
-        f"--iodepth={min(256, 16 * MIB // record_bytes)}", option,
+        f"--iodepth={min(256, 16 * MIB // record_bytes)}", *options,
     )
 
 
-def measure_first_io(
-    scenario: FaultScenario, recovery: str, record_bytes: int, dirty_bytes: int
-) -> Milliseconds:
-    """Times the first read and write from the owner's death, and then verifies all data."""
+def attach_with_cache(scenario: FaultScenario, cache_bytes: int, size_bytes: int,
+                      *options: object) -> Volume:
     cluster = scenario.cluster
     # ext4 needs minutes to delete a storage device after many scattered writes.
-    cluster.start(
-        "--host-shards", 1, "--dirty-fraction", 0.35, "--destage-delay", "1h",
-        "--storage-directory", "/dev/shm",
-    )
+    cluster.start("--host-shards", 1, "--dirty-fraction", 0.35, "--storage-directory", "/dev/shm",
+                  *options)
     for host in cluster.get_nodes("host"):
         # A sparse device needs disk space only for the data that the run writes.
         path = scenario.get_device_path(host)
         scenario.replace_disk(host, "empty")
         path.touch()
-        os.truncate(path, CACHE_BYTES_PER_DIRTY_BYTE * dirty_bytes)
+        os.truncate(path, cache_bytes)
         cluster.start_node(host)
-    volume = cluster.create_volume(dirty_bytes + MIB, paid_iops=20000).attach("host0")
-    run_fio(volume, record_bytes, dirty_bytes, "--do_verify=0")
+    return cluster.create_volume(size_bytes + MIB, paid_iops=20000).attach("host0")
+
+
+def time_recovery(scenario: FaultScenario, volume: Volume, recovery: str, offset_bytes: int,
+                  min_dirty_bytes: int) -> Milliseconds:
+    """Times the first read and write from the owner's death."""
     last_write = os.urandom(4 * KIB)
-    write_bytes(volume.nbd_uri, last_write, dirty_bytes)
+    write_bytes(volume.nbd_uri, last_write, offset_bytes)
     report = volume.get_report()
-    assert report["dirty_bytes"] >= dirty_bytes, report
+    assert report["dirty_bytes"] >= min_dirty_bytes, report
     start_time = time.monotonic()
     scenario.kill_nodes(["host0"])
     if recovery == "restart":
-        cluster.start_node("host0")
+        scenario.cluster.start_node("host0")
     else:
         (third_host,) = {"host1", "host2"} - {report["mirror_host"]}
         volume.attach(third_host, "--force")
-    verify_bytes(volume.nbd_uri, last_write, dirty_bytes)
+    verify_bytes(volume.nbd_uri, last_write, offset_bytes)
     result = {"first_read": get_elapsed_ms(start_time)}
-    write_bytes(volume.nbd_uri, os.urandom(4 * KIB), dirty_bytes)
-    result["first_write"] = get_elapsed_ms(start_time)
+    write_bytes(volume.nbd_uri, os.urandom(4 * KIB), offset_bytes)
+    return result | {"first_write": get_elapsed_ms(start_time)}
+
+
+def measure_first_io(
+    scenario: FaultScenario, recovery: str, record_bytes: int, dirty_bytes: int
+) -> Milliseconds:
+    volume = attach_with_cache(scenario, CACHE_BYTES_PER_DIRTY_BYTE * dirty_bytes, dirty_bytes,
+                               "--destage-delay", "1h")
+    run_fio(volume, record_bytes, dirty_bytes, "--do_verify=0")
+    result = time_recovery(scenario, volume, recovery, dirty_bytes, dirty_bytes)
     run_fio(volume, record_bytes, dirty_bytes, "--verify_only")
+    return result
+
+
+def measure_long_span(scenario: FaultScenario) -> Milliseconds:
+    """The most records of a steady writer: the longest span, and the writes during its destage."""
+    dirty_bytes = 800_000 * 4 * KIB
+    volume = attach_with_cache(scenario, 400 * GIB, dirty_bytes)
+    run_fio(volume, 4 * KIB, dirty_bytes, "--do_verify=0", "--rate_iops=14000")
+    result = time_recovery(scenario, volume, "attach", dirty_bytes, dirty_bytes)
+    run_fio(volume, 4 * KIB, dirty_bytes, "--verify_only")
     return result
 
 
@@ -120,6 +139,7 @@ def list_measurements(dirty_bytes: int) -> dict[str, Measurement]:
     measurements: dict[str, Measurement] = {
         "no-fault": functools.partial(measure_stalls, target="nothing", fault="killed"),
         "owner-restarted": functools.partial(measure_stalls, target="owner", fault="killed"),
+        "long-span-attach": measure_long_span,
     }
     for fault in ("killed", "paused"):
         for target in ("mirror", "storage", "control-plane"):
