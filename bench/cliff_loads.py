@@ -94,9 +94,10 @@ class LoadedCluster:
 
 
 @contextlib.contextmanager
-def start_loaded_cluster(settings: Settings, *options: object) -> Iterator[LoadedCluster]:
+def start_loaded_cluster(settings: Settings, *options: object,
+                         shard_count: int = 3) -> Iterator[LoadedCluster]:
     with start_cluster(settings, "--hosts", 2, "--storage-nodes", STORAGE_NODE_COUNT, "--racks", 6,
-                       "--storage-shards", 1, "--host-shards", 3, *options,
+                       "--storage-shards", 1, "--host-shards", shard_count, *options,
                        lifetime_seconds=LIFETIME_SECONDS) as cluster:
         yield LoadedCluster(cluster, settings)
 

@@ -218,8 +218,8 @@ def measure_light_writer(settings: Settings) -> Figures:
 
 def measure_steady_writer(settings: Settings) -> Figures:
     """Skewed writes, 1,000 a second, to an empty volume whose dirty budget limits no span."""
-    with start_loaded_cluster(settings, "--cache-size", "5GiB", "--host-shards", 1,
-                              "--dirty-fraction", 0.35) as loaded:
+    with start_loaded_cluster(settings, "--cache-size", "5GiB", "--dirty-fraction", 0.35,
+                              shard_count=1) as loaded:
         volume = loaded.create_volume()
         first = loaded.wait_until_idle()
         workload = make_workload(volume, 300 * GIB, requests_per_second=1000, zipf_exponent=0.99)
