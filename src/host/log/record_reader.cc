@@ -166,7 +166,8 @@ Future<Result<BlockData>> run_unless_hung(LogState& state, RecordSlot slot, Star
 
 Future<Result<BlockData>> read_unless_hung(LogState& state, RecordSlot slot, BlockRange range) {
   return run_unless_hung(state, slot, [&state, slot, range](const SegmentIdentity& segment) {
-    return read_record_data(state.loop, state.device, segment, slot, range);
+    return read_record_data(state.loop, state.device, segment,
+                            state.segments.narrow_slot(slot, range), range);
   });
 }
 

@@ -4,13 +4,12 @@
 
 #include "base/probe.h"
 #include "host/log/format/batch_header.h"
+#include "host/log/segment_table.h"
 #include "io/loop/sliced_checksums.h"
 
 namespace twinblk::log_internal {
 namespace {
 
-// For a record up to this size, reading all of it costs less than a second read of its header.
-constexpr std::uint64_t kMaxWholeReadBlocks = 4;
 constexpr std::uint64_t kScanChunkPages = 256;
 constexpr std::uint64_t kMaxUnreadablePages = 16;
 constexpr int kPageReadAttemptCount = 3;
@@ -39,9 +38,9 @@ BlockChecksums extract_checksums(const Result<Buffer>& header_page, const Segmen
 }
 
 Future<Result<BlockData>> read_whole_record(EventLoop& loop, Device& device, RecordSlot slot) {
-  const Result<Buffer> bytes = co_await read_pages(device, slot.page, slot.block_count);
+  Result<Buffer> bytes = co_await read_pages(device, slot.page, slot.block_count);
   CO_RETURN_IF_ERROR(bytes);
-  std::optional<BlockData> data = co_await verify_digest_in_slices(loop, *bytes, slot);
+  std::optional<BlockData> data = co_await verify_digest_in_slices(loop, std::move(*bytes), slot);
   if (!data) {
     co_return make_error(ErrorCode::kCorruption, "page={} does not have digest={:#010x}", slot.page,
                          slot.digest);
@@ -73,28 +72,20 @@ Future<Result<Buffer>> salvage_pages(Device& device, std::uint64_t first_page,
   co_return concatenate_buffers(pages);
 }
 
-}  // namespace
-
-Future<std::optional<BlockData>> verify_digest_in_slices(EventLoop& loop, Buffer bytes,
-                                                         RecordSlot slot) {
-  if (bytes.get_size() > kSliceBlockCount * kBlockSize) {
-    BlockData data = co_await compute_checksums_in_slices(loop, bytes);
-    if (compute_digest(data.checksums) == slot.digest) {
-      data.key_id = slot.key_id;
-      co_return std::move(data);
-    }
+Future<std::optional<BlockData>> verify_large_record(EventLoop& loop, Buffer bytes,
+                                                     RecordSlot slot) {
+  BlockData data = co_await compute_checksums_in_slices(loop, bytes);
+  if (compute_digest(data.checksums) == slot.digest) {
+    data.key_id = slot.key_id;
+    co_return std::move(data);
   }
   co_return verify_digest(bytes, slot);
 }
 
-Future<Result<BlockData>> read_record_data(EventLoop& loop, Device& device, SegmentIdentity segment,
+Future<Result<BlockData>> read_record_part(EventLoop& loop, Device& device, SegmentIdentity segment,
                                            RecordSlot slot, BlockRange range) {
-  if (slot.type == EntryType::kLost) {
-    co_return make_error(ErrorCode::kCorruption,
-                         "the data was unreadable when it was relocated or replayed");
-  }
   const std::uint64_t offset = range.first - slot.first_block;
-  const bool has_block_checksums = range.count < slot.block_count && slot.header_distance > 0;
+  const bool has_block_checksums = slot.header_distance > 0;
   Status error;
   if (!has_block_checksums || slot.block_count <= kMaxWholeReadBlocks) {
     const Result<BlockData> data = co_await read_whole_record(loop, device, slot);
@@ -132,6 +123,25 @@ Future<Result<BlockData>> read_record_data(EventLoop& loop, Device& device, Segm
   }
   // The blocks may prove intact once the header is readable.
   co_return header_page.is_ok() ? error : header_page.get_status();
+}
+
+}  // namespace
+
+Future<std::optional<BlockData>> verify_digest_in_slices(EventLoop& loop, Buffer bytes,
+                                                         RecordSlot slot) {
+  return bytes.get_size() > kSliceBlockCount * kBlockSize
+             ? verify_large_record(loop, std::move(bytes), slot)
+             : Future<std::optional<BlockData>>::make_ready(verify_digest(bytes, slot));
+}
+
+Future<Result<BlockData>> read_record_data(EventLoop& loop, Device& device, SegmentIdentity segment,
+                                           RecordSlot slot, BlockRange range) {
+  if (slot.type == EntryType::kLost) {
+    return Future<Result<BlockData>>::make_ready(make_error(
+        ErrorCode::kCorruption, "the data was unreadable when it was relocated or replayed"));
+  }
+  return range.count == slot.block_count ? read_whole_record(loop, device, slot)
+                                         : read_record_part(loop, device, segment, slot, range);
 }
 
 Future<Result<BlockData>> read_unverified_record(Device& device, SegmentIdentity segment,

@@ -9,16 +9,14 @@ namespace {
 // segments before they wait for it.
 constexpr std::size_t kMaxPreparedCount = 5;
 constexpr std::size_t kRefillPreparedCount = 3;
-// The fingerprints of the segments below this offset stay in memory, which takes up to 64 MiB. A
-// higher segment is stamped for each use.
-constexpr std::uint64_t kMaxRememberedBytes = 8 * kGiB;
 
 }  // namespace
 
-SegmentTable::SegmentTable(const Checkpoint& checkpoint)
+SegmentTable::SegmentTable(const Checkpoint& checkpoint, std::uint64_t spare_bytes)
     : geometry_(checkpoint.geometry),
       format_id_(checkpoint.format_id),
       last_generation_(checkpoint.last_generation),
+      spare_count_(geometry_.count_segments_below(spare_bytes)),
       segments_(geometry_.segment_count) {
   for (const SegmentGeneration& listed : checkpoint.segments) {
     segments_[listed.index] = {.generation = listed.generation,
@@ -39,6 +37,39 @@ std::span<Fingerprint> SegmentTable::get_fingerprints(std::uint64_t page) {
   const std::uint32_t index = geometry_.get_segment_index(page);
   return std::span(segments_[index].fingerprints)
       .subspan((page - geometry_.get_first_page(index)) * kPageSectorCount);
+}
+
+void SegmentTable::store_block_checksums(const RecordSlot& slot,
+                                         std::span<const std::uint32_t> checksums) {
+  if (checksums.size() > kMaxWholeReadBlocks) {
+    const std::uint32_t index = geometry_.get_segment_index(slot.page);
+    std::vector<std::uint32_t>& stored = segments_[index].block_checksums;
+    stored.resize(geometry_.segment_page_count);
+    std::ranges::copy(checksums, &stored[slot.page - geometry_.get_first_page(index)]);
+  }
+}
+
+RecordSlot SegmentTable::narrow_slot(const RecordSlot& slot, BlockRange range) const {
+  if (slot.get_data_page_count() <= std::max(range.count, kMaxWholeReadBlocks)) {
+    return slot;
+  }
+  const std::uint32_t index = geometry_.get_segment_index(slot.page);
+  const std::span stored(segments_[index].block_checksums);
+  if (stored.empty()) {
+    return slot;
+  }
+  const auto checksums =
+      stored.subspan(slot.page - geometry_.get_first_page(index), slot.block_count);
+  if (compute_digest(checksums) != slot.digest) {  // I17.
+    return slot;
+  }
+  const std::uint64_t offset = range.first - slot.first_block;
+  RecordSlot part{.first_block = static_cast<std::uint32_t>(range.first),
+                  .page = static_cast<std::uint32_t>(slot.page + offset),
+                  .digest = compute_digest(checksums.subspan(offset, range.count)),
+                  .key_id = slot.key_id};
+  part.block_count = range.count & kBlockCountMask;
+  return part;
 }
 
 void SegmentTable::set_target_limit(std::uint32_t segment_count) {
@@ -139,10 +170,25 @@ void SegmentTable::free_if_unused(std::uint32_t index) {
     return;
   }
   segment.state = SegmentState::kFree;
-  if (index >= std::min(limit_, geometry_.count_segments_below(kMaxRememberedBytes))) {
-    segment.fingerprints = std::vector<Fingerprint>();
-  }
+  segment.block_checksums = std::vector<std::uint32_t>();
   offer_segment(index);
+  limit_fingerprint_memory(index);
+}
+
+// The lowest free segment is used first.
+void SegmentTable::limit_fingerprint_memory(std::uint32_t freed_index) {
+  const std::uint64_t used_count = limit_ - free_.size();
+  const std::uint64_t end = std::min<std::uint64_t>(limit_, 2 * used_count + spare_count_);
+  if (freed_index < end) {
+    remembered_end_ = std::max(remembered_end_, freed_index + 1);
+  } else {
+    segments_[freed_index].fingerprints = std::vector<Fingerprint>();
+  }
+  for (; remembered_end_ > end; --remembered_end_) {
+    if (Segment& segment = segments_[remembered_end_ - 1]; segment.state == SegmentState::kFree) {
+      segment.fingerprints = std::vector<Fingerprint>();
+    }
+  }
 }
 
 void SegmentTable::offer_segment(std::uint32_t index) {

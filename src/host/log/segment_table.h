@@ -16,6 +16,9 @@ namespace twinblk::log_internal {
 // stream may need another.
 inline constexpr std::size_t kMinIdlePreparedCount = 3;
 
+// For a record up to this size, reading all of it costs less than finding its block checksums.
+inline constexpr std::uint64_t kMaxWholeReadBlocks = 4;
+
 enum class SegmentState : std::uint8_t {
   kFree,
   kPreparing,  // Has a new generation, which the checkpoint being written lists.
@@ -31,6 +34,8 @@ struct Segment {
   TimePoint seal_time;
   // Of every sector, including the writes in flight. Empty while the contents are unknown.
   std::vector<Fingerprint> fingerprints;
+  // By page, for the records above kMaxWholeReadBlocks that this process has written.
+  std::vector<std::uint32_t> block_checksums;
   Fingerprint first_fingerprint = kNoFingerprint;  // See SegmentIdentity.
   std::uint64_t listing_number = 0;  // Of the last checkpoint that listed it, in this process.
   std::uint32_t pin_count = 0;
@@ -42,13 +47,20 @@ struct Segment {
 // until a later checkpoint, which holds the trim points that freed it, has replaced its generation.
 class SegmentTable {
  public:
-  // The segments that `checkpoint` lists start in state kClosing.
-  explicit SegmentTable(const Checkpoint& checkpoint);
+  // The segments that `checkpoint` lists start in state kClosing. Fingerprints take 0.8% of a
+  // segment in memory. Free segments keep them up to the size of the used ones plus `spare_bytes`.
+  // The others are stamped for their next use, which writes them twice.
+  explicit SegmentTable(const Checkpoint& checkpoint, std::uint64_t spare_bytes = 8 * kGiB);
 
   const Segment& get_segment(std::uint32_t index) const { return segments_[index]; }
   SegmentIdentity get_identity(std::uint32_t index) const;
   // From the start of `page` to the end of its segment, which is open or closing.
   std::span<Fingerprint> get_fingerprints(std::uint64_t page);
+  // For a record that is being written.
+  void store_block_checksums(const RecordSlot& slot, std::span<const std::uint32_t> checksums);
+  // Returns a slot that describes only the blocks `range` of the record, so that a read needs no
+  // batch header to verify them. Returns `slot` unless their checksums are in memory.
+  RecordSlot narrow_slot(const RecordSlot& slot, BlockRange range) const;
 
   // Allocation is confined to the indexes below the limit. The limit follows a lower target only as
   // far as an available segment remains below it, because compaction needs one.
@@ -99,6 +111,7 @@ class SegmentTable {
 
  private:
   void free_if_unused(std::uint32_t index);
+  void limit_fingerprint_memory(std::uint32_t freed_index);
   void offer_segment(std::uint32_t index);
   void lower_limit();
   // The lowest of the free segments that are used next whose contents are known, or are not.
@@ -110,6 +123,8 @@ class SegmentTable {
   Geometry geometry_;
   std::uint64_t format_id_;
   std::uint64_t last_generation_;
+  std::uint32_t spare_count_;
+  std::uint32_t remembered_end_ = 0;  // No segment from this index on was freed with fingerprints.
   std::vector<Segment> segments_;
   absl::btree_set<std::uint32_t> free_;
   std::deque<std::uint32_t> prepared_;  // Ready, then preparing, in generation order.
