@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/prefetch.h"
 #include "base/types.h"
 
 namespace twinblk {
@@ -36,9 +37,9 @@ BlockData BlockData::from_bytes(Buffer bytes, BlockChecksumType type) {
   CHECK(bytes.get_size() % kBlockSize == 0, "size={} is not whole blocks", bytes.get_size());
   BlockData data{.bytes = std::move(bytes)};
   data.checksums.reserve(data.bytes.get_size() / kBlockSize);
-  for (std::size_t offset = 0; offset < data.bytes.get_size(); offset += kBlockSize) {
+  for (std::size_t index = 0; index < data.bytes.get_size() / kBlockSize; ++index) {
     data.checksums.push_back(
-        compute_block_checksum(data.bytes.get_bytes().subspan(offset, kBlockSize), type));
+        compute_block_checksum(get_block_and_prefetch_next(data.bytes.get_bytes(), index), type));
   }
   return data;
 }
@@ -56,8 +57,7 @@ Status BlockData::verify_checksums() const {
                       bytes.get_size(), checksums.size());
   }
   for (std::size_t index = 0; index < checksums.size(); ++index) {
-    const std::span<const std::byte> block =
-        bytes.get_bytes().subspan(index * kBlockSize, kBlockSize);
+    const std::span<const std::byte> block = get_block_and_prefetch_next(bytes.get_bytes(), index);
     if (!matches_block_checksum(block, checksums[index])) {
       return make_error(ErrorCode::kCorruption,
                         "block_offset={} has checksum={:#010x}, expected {:#010x}", index,

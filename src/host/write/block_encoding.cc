@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/prefetch.h"
 #include "io/loop/sliced_checksums.h"
 
 namespace twinblk {
@@ -20,7 +21,7 @@ Future<BlockData> encrypt_in_slices(EventLoop& loop, std::shared_ptr<BlockCipher
     }
     const auto output = data.bytes.get_mutable_bytes().subspan(index * kBlockSize, kBlockSize);
     cipher->encrypt_blocks(first_block + index,
-                           bytes.get_bytes().subspan(index * kBlockSize, kBlockSize), output);
+                           get_block_and_prefetch_next(bytes.get_bytes(), index), output);
     data.checksums[index] = compute_block_checksum(output);
   }
   co_return std::move(data);

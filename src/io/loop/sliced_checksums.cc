@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/prefetch.h"
+
 namespace twinblk {
 namespace {
 
@@ -18,7 +20,7 @@ Future<BlockData> compute_checksums_in_slices(EventLoop& loop, Buffer bytes) {
       co_await loop.yield_to_small_requests();
     }
     data.checksums[index] =
-        compute_block_checksum(data.bytes.get_bytes().subspan(index * kBlockSize, kBlockSize));
+        compute_block_checksum(get_block_and_prefetch_next(data.bytes.get_bytes(), index));
   }
   co_return std::move(data);
 }

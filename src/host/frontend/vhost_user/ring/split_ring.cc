@@ -1,6 +1,7 @@
 #include "host/frontend/vhost_user/ring/split_ring.h"
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 
 #include "base/probe.h"
@@ -12,6 +13,7 @@ namespace {
 constexpr std::size_t kMaxChainLength = kMaxRingSize;
 // A descriptor has one segment for each region that it touches.
 constexpr std::size_t kMaxSegmentCount = 2 * kMaxChainLength;
+constexpr std::uint16_t kMaxPrefetchedRequestCount = 16;
 
 template <typename... Arguments>
 Status make_ring_error(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -196,6 +198,42 @@ Status SplitRing::set_addresses(const RingAddresses& addresses,
   return {};
 }
 
+std::uint16_t SplitRing::load_head(std::uint16_t position) const {
+  return load_shared<std::uint16_t>(available_ + get_available_offset(position & (size_ - 1U)));
+}
+
+// A request's descriptor, indirect table and buffers are three dependent cache misses. Those of
+// several requests overlap in these short loops. Nothing that they read is used later.
+void SplitRing::prefetch_requests() {
+  if (prefetched_count_ > 0) {
+    --prefetched_count_;
+    return;
+  }
+  const auto count = std::min<std::uint16_t>(
+      static_cast<std::uint16_t>(available_index_ - next_available_), kMaxPrefetchedRequestCount);
+  if (count < 2) {
+    return;
+  }
+  prefetched_count_ = count - 1;
+  std::array<std::span<const std::byte>, kMaxPrefetchedRequestCount> tables;
+  for (std::uint16_t index = 0; index < count; ++index) {
+    const std::uint16_t head = load_head(static_cast<std::uint16_t>(next_available_ + index));
+    const vring_desc descriptor = copy_descriptor(descriptors_, head & (size_ - 1U));
+    const std::span<const std::byte> bytes = memory_->find_guest_bytes(descriptor.addr);
+    __builtin_prefetch(bytes.data());
+    if ((descriptor.flags & VRING_DESC_F_INDIRECT) != 0) {
+      tables[index] = bytes.first(std::min<std::size_t>(bytes.size(), descriptor.len));
+    }
+  }
+  for (const std::span<const std::byte> table : std::span(tables).first(count)) {
+    // The header and the first data segment.
+    for (std::size_t index = 0; index < 2 && index < table.size() / sizeof(vring_desc); ++index) {
+      __builtin_prefetch(
+          memory_->find_guest_bytes(copy_descriptor(table.data(), index).addr).data());
+    }
+  }
+}
+
 Status SplitRing::read_request(const std::shared_ptr<const GuestMemory>& memory,
                                DescriptorChain& chain) {
   if (has_resubmissions()) {
@@ -205,8 +243,8 @@ Status SplitRing::read_request(const std::shared_ptr<const GuestMemory>& memory,
                            std::exchange(available_index_, next_available_), size_,
                            next_available_);
   } else {
-    chain.head = load_shared<std::uint16_t>(available_ +
-                                            get_available_offset(next_available_ & (size_ - 1U)));
+    prefetch_requests();
+    chain.head = load_head(next_available_);
   }
   if (chain.head >= size_ || is_inflight_[chain.head]) {
     return make_ring_error("head={} is in use or not below ring_size={}", chain.head, size_);

@@ -102,6 +102,8 @@ class SplitRing {
 
   void store_resubmissions();
   void store_flags(std::uint16_t flags);
+  std::uint16_t load_head(std::uint16_t position) const;
+  void prefetch_requests();
   Status read_chain(DescriptorChain& chain) const;
   template <typename T>
   void store_used(std::size_t offset, T value);
@@ -117,8 +119,9 @@ class SplitRing {
   std::uint16_t next_available_;
   std::uint16_t available_index_ = 0;  // As last read.
   std::uint16_t first_available_index_ = 0;
-  std::uint16_t used_index_ = 0;   // As published.
-  std::vector<bool> is_inflight_;  // By head.
+  std::uint16_t prefetched_count_ = 0;  // Of the requests after the one that was read last.
+  std::uint16_t used_index_ = 0;        // As published.
+  std::vector<bool> is_inflight_;       // By head.
   std::vector<std::uint16_t> unpublished_heads_;
   std::vector<std::uint16_t> resubmissions_;  // The next one is last.
   InflightTracker tracker_;
