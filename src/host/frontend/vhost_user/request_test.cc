@@ -133,17 +133,22 @@ TEST_F(VhostUserRequestTest, MalformedChainHaltsOnlyItsQueue) {
       [&](vring_desc& head, Table) { head.addr = memory_bytes - 16; },
       [](vring_desc& head, Table) { head.flags |= VRING_DESC_F_NEXT; },
       [](vring_desc& head, Table) { head = {0, 16, VRING_DESC_F_NEXT, 128}; }};
-  for (std::size_t index = 0; index < mutations.size(); ++index) {
+  for (std::size_t index = 0; index < 2 * mutations.size(); ++index) {
     SCOPED_TRACE(index);
     replace_client();
     const FileDescriptor error(eventfd(0, EFD_NONBLOCK));
     send_command(MessageType::kSetRingError, encode_payload<std::uint64_t>(0), error.get());
     const Table table = get_ring().prepare_request(0, VIRTIO_BLK_T_OUT, 0, {&kFirstPage, 1});
-    mutations[index](get_ring().get_descriptors()[0], table);
+    mutations[index / 2](get_ring().get_descriptors()[0], table);
+    // Behind a valid request, the chain is also prefetched.
+    const std::size_t valid_count = index % 2;
+    if (valid_count > 0) {
+      submit_request(1, VIRTIO_BLK_T_FLUSH, 0, {});
+    }
     get_ring().submit_request(0);
     EXPECT_TRUE(server.run_until([&] { return take_event(error); }));
     EXPECT_EQ(execute_request(VIRTIO_BLK_T_FLUSH, 0, {}, 1), VIRTIO_BLK_S_OK);
-    EXPECT_EQ(stop_ring(0), 0U);
+    EXPECT_EQ(stop_ring(0), valid_count);
   }
   EXPECT_EQ(server.volume.get_request_count(), 0U);
 }

@@ -204,7 +204,7 @@ std::uint16_t SplitRing::load_head(std::uint16_t position) const {
 
 // A request's descriptor, indirect table and buffers are three dependent cache misses. Those of
 // several requests overlap in these short loops. Nothing that they read is used later.
-void SplitRing::prefetch_requests() {
+void SplitRing::prefetch_requests(const GuestMemory& memory) {
   if (prefetched_count_ > 0) {
     --prefetched_count_;
     return;
@@ -219,7 +219,7 @@ void SplitRing::prefetch_requests() {
   for (std::uint16_t index = 0; index < count; ++index) {
     const std::uint16_t head = load_head(static_cast<std::uint16_t>(next_available_ + index));
     const vring_desc descriptor = copy_descriptor(descriptors_, head & (size_ - 1U));
-    const std::span<const std::byte> bytes = memory_->find_guest_bytes(descriptor.addr);
+    const std::span<const std::byte> bytes = memory.find_guest_bytes(descriptor.addr);
     __builtin_prefetch(bytes.data());
     if ((descriptor.flags & VRING_DESC_F_INDIRECT) != 0) {
       tables[index] = bytes.first(std::min<std::size_t>(bytes.size(), descriptor.len));
@@ -228,8 +228,7 @@ void SplitRing::prefetch_requests() {
   for (const std::span<const std::byte> table : std::span(tables).first(count)) {
     // The header and the first data segment.
     for (std::size_t index = 0; index < 2 && index < table.size() / sizeof(vring_desc); ++index) {
-      __builtin_prefetch(
-          memory_->find_guest_bytes(copy_descriptor(table.data(), index).addr).data());
+      __builtin_prefetch(memory.find_guest_bytes(copy_descriptor(table.data(), index).addr).data());
     }
   }
 }
@@ -243,7 +242,7 @@ Status SplitRing::read_request(const std::shared_ptr<const GuestMemory>& memory,
                            std::exchange(available_index_, next_available_), size_,
                            next_available_);
   } else {
-    prefetch_requests();
+    prefetch_requests(*memory);
     chain.head = load_head(next_available_);
   }
   if (chain.head >= size_ || is_inflight_[chain.head]) {

@@ -103,7 +103,7 @@ class SplitRing {
   void store_resubmissions();
   void store_flags(std::uint16_t flags);
   std::uint16_t load_head(std::uint16_t position) const;
-  void prefetch_requests();
+  void prefetch_requests(const GuestMemory& memory);
   Status read_chain(DescriptorChain& chain) const;
   template <typename T>
   void store_used(std::size_t offset, T value);
