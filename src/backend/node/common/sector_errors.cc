@@ -40,7 +40,8 @@ Future<Result<MetadataRead>> read_metadata(Device& device, std::uint64_t offset,
     const Result<Buffer> block = co_await read_block(device, offset + position);
     CO_RETURN_IF_ERROR(block);
     if (!block->is_empty()) {
-      std::ranges::copy(block->get_bytes(), read.bytes.get_mutable_bytes().data() + position);
+      std::copy_n(block->get_bytes().data(), block->get_size(),
+                  read.bytes.get_mutable_bytes().data() + position);
       continue;
     }
     COUNT_PROBE("storage.unreadable_metadata_block");

@@ -136,7 +136,7 @@ Buffer encode_frame(FrameAddress address, std::uint64_t sequence, std::string_vi
         frame.get_mutable_bytes().subspan(index * kBlockSize, kBlockSize);
     if (!input.empty()) {
       const std::size_t size_bytes = std::min<std::size_t>(input.size(), kFramePageBodyBytes);
-      std::ranges::copy(input.first(size_bytes), page.data() + sizeof(header));
+      std::copy_n(input.data(), size_bytes, page.data() + sizeof(header));
       add_to_parity(parity, page.data() + sizeof(header));
       input = input.subspan(size_bytes);
     }
@@ -196,8 +196,8 @@ std::optional<DecodedFrame> decode_frame(FramePages pages, FrameAddress address,
   const std::span<std::byte> bodies = std::as_writable_bytes(std::span(frame.payload));
   for (std::uint64_t index = 0; index < page_count; ++index) {
     if (decode_page_header(pages[index], address.add_pages(index)) == header) {
-      std::ranges::copy(pages[index].get_bytes().last(kFramePageBodyBytes),
-                        &bodies[index * kFramePageBodyBytes]);
+      std::copy_n(pages[index].get_bytes().last(kFramePageBodyBytes).data(), kFramePageBodyBytes,
+                  &bodies[index * kFramePageBodyBytes]);
     } else if (std::exchange(frame.invalid_page, index)) {
       return std::nullopt;
     }
