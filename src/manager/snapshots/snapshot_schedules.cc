@@ -1,12 +1,11 @@
 #include "manager/snapshots/snapshot_schedules.h"
 
-#include <absl/strings/ascii.h>
-#include <fmt/chrono.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <ranges>
 
+#include "base/schedule.h"
 #include "manager/snapshots/snapshot_commands.h"
 #include "manager/snapshots/snapshot_records.h"
 #include "manager/volumes/attachment.h"
@@ -20,9 +19,7 @@ namespace {
 namespace api = admin::v1;
 using Schedule = proto::SnapshotScheduleRecord;
 
-constexpr std::string_view kTimePattern = "-00000000T000000Z";
-constexpr std::size_t kMaxNameLength = 64 - kTimePattern.size();
-constexpr std::uint64_t kMaxIntervalSeconds = 366ULL * 24 * 3600;
+constexpr std::size_t kMaxNameLength = 64 - kScheduledTimePattern.size();
 constexpr std::uint32_t kMaxKeepCount = 1000;
 constexpr std::size_t kPageSize = 1000;
 constexpr std::size_t kMaxConcurrentRunCount = 32;
@@ -71,27 +68,15 @@ std::time_t get_unix_time(const AdminServices& services) {
   return services.get_unix_time_ms() / 1000;
 }
 
-std::time_t get_interval_start(const Schedule& schedule, std::time_t time) {
-  return time - time % static_cast<std::time_t>(schedule.interval_seconds());
-}
-
-std::string make_scheduled_name(const Schedule& schedule, std::time_t time) {
-  return fmt::format("{}-{:%Y%m%dT%H%M%S}Z", schedule.name(), fmt::gmtime(time));
-}
-
 // Oldest first.
 std::vector<std::string> list_scheduled_snapshots(const ManagerContext& context,
                                                   const Schedule& schedule) {
   const std::string prefix = make_snapshot_key(schedule.volume_id(), schedule.name());
-  const auto matches_pattern = [](char character, char pattern) {
-    return pattern == '0' ? absl::ascii_isdigit(static_cast<unsigned char>(character))
-                          : character == pattern;
-  };
   std::vector<std::string> names;
   for (const KeyValue& entry : context.store.get_replica().list_entries(prefix)) {
-    const std::string suffix = entry.key.substr(prefix.size());
-    if (std::ranges::equal(suffix, kTimePattern, matches_pattern)) {
-      names.push_back(schedule.name() + suffix);
+    std::string name = schedule.name() + entry.key.substr(prefix.size());
+    if (parse_scheduled_name(schedule.name(), name)) {
+      names.push_back(std::move(name));
     }
   }
   return names;
@@ -100,21 +85,9 @@ std::vector<std::string> list_scheduled_snapshots(const ManagerContext& context,
 // What one manager remembers of a schedule.
 struct ScheduleState {
   Revision revision = 0;
-  // No run is due in [run_time, next_time). A corrected clock can be before that range.
-  std::time_t run_time = 0;
-  std::time_t next_time = 0;
-  std::vector<std::string> future_names;  // At the end of the last complete run.
+  ScheduleTimer timer;
   Future<> run = Future<>::make_ready();
 };
-
-// True if a clock that was ahead has used `due_name` in an earlier interval, and has not taken a
-// snapshot since. If this manager's clock is behind instead, new names keep appearing.
-bool is_name_premature(const std::string& due_name, const std::vector<std::string>& names,
-                       const ScheduleState& state) {
-  const std::ranges::subrange later_names(std::ranges::lower_bound(names, due_name), names.end());
-  return std::ranges::binary_search(later_names, due_name) &&
-         std::ranges::includes(state.future_names, later_names);
-}
 
 Future<Status> destage_snapshot(AdminServices& services, proto::SnapshotRecord snapshot) {
   Operation operation(services);
@@ -187,14 +160,10 @@ Future<Result<bool>> run_step(Operation& operation, const Schedule& schedule, Sc
   // The time is read after the synchronization, so that a delayed step does not recreate a snapshot
   // that the retention has deleted.
   const std::time_t now = get_unix_time(operation.services);
-  std::vector<std::string> names = list_scheduled_snapshots(context, schedule);
-  std::time_t due_time = get_interval_start(schedule, now);
-  due_time += is_name_premature(make_scheduled_name(schedule, due_time), names, state) ? 1 : 0;
-  const std::string due_name = make_scheduled_name(schedule, due_time);
-  // Future names would suspend the schedule, and displace newer snapshots from the retention.
-  std::vector<std::string> future_names(
-      std::ranges::upper_bound(names, make_scheduled_name(schedule, now)), names.end());
-  names.resize(names.size() - future_names.size());
+  const IntervalPlan plan =
+      state.timer.plan_interval(schedule.name(), schedule.interval_seconds(),
+                                list_scheduled_snapshots(context, schedule), now);
+  const std::vector<std::string>& names = plan.past_names;
   // Deletions come first, since a creation may fail or outlast the interval.
   bool should_delete = names.size() > schedule.keep_count();
   const std::string volume_name = volume->name();
@@ -207,20 +176,15 @@ Future<Result<bool>> run_step(Operation& operation, const Schedule& schedule, Sc
       co_return false;
     }
     if (!should_delete) {
-      state.next_time = std::min(state.next_time, now + kRetryDelaySeconds);
+      state.timer.advance_next_run(now + kRetryDelaySeconds);
     }
   }
   if (!should_delete) {
-    if (now < due_time) {
-      state.next_time = std::min(state.next_time, due_time);
-      co_return false;
-    }
-    if (!names.empty() && names.back() >= due_name) {
-      state.future_names = std::move(future_names);
+    if (!state.timer.decide_creation(plan, now)) {
       co_return false;
     }
     api::CreateSnapshotsRequest request;
-    request.add_names(volume_name + "@" + due_name);
+    request.add_names(volume_name + "@" + plan.due_name);
     *request.mutable_binding() = binding;
     auto creation = run_operation(operation.services, try_create_snapshots, request, kRunTimeout);
     const Status created = co_await wait_for_command(context.loop, std::move(creation), run_count);
@@ -281,7 +245,7 @@ class Scheduler {
     const std::time_t now = get_unix_time(services_);
     ScheduleState& state = states_[entry.key];
     if (!state.run.is_ready() ||
-        (state.revision == entry.revision && state.run_time <= now && now < state.next_time)) {
+        (state.revision == entry.revision && !state.timer.is_run_due(now))) {
       return;
     }
     const Result<Schedule> schedule = parse_record<Schedule>(entry);
@@ -293,9 +257,7 @@ class Scheduler {
 
   Future<> run_schedule(Schedule schedule, std::time_t now, ScheduleState& state,
                         std::size_t& run_count) {
-    state.run_time = now;
-    state.next_time =
-        get_interval_start(schedule, now) + static_cast<std::time_t>(schedule.interval_seconds());
+    state.timer.record_run(schedule.interval_seconds(), now);
     ++run_count;
     Result<bool> has_changed = co_await erase_orphaned_schedule(schedule);
     if (has_changed.is_ok() && !*has_changed) {
@@ -309,7 +271,7 @@ class Scheduler {
     if (!has_changed.is_ok()) {
       spdlog::warn("schedule={} of volume_id={} failed: {}", schedule.name(), schedule.volume_id(),
                    has_changed.get_status());
-      state.next_time = std::min(state.next_time, now + kRetryDelaySeconds);
+      state.timer.advance_next_run(now + kRetryDelaySeconds);
     }
   }
 
@@ -355,14 +317,14 @@ Future<Result<api::SnapshotSchedule>> try_set_snapshot_schedule(
   CO_RETURN_IF_ERROR(refuse_staging_name(requested.name().substr(0, requested.name().find('@'))));
   Result<Schedule> schedule = co_await read_schedule(operation, requested.name());
   CO_RETURN_IF_ERROR(schedule);
-  if (requested.interval_seconds() == 0 || requested.interval_seconds() > kMaxIntervalSeconds ||
-      requested.keep_count() == 0 || requested.keep_count() > kMaxKeepCount ||
-      schedule->name().size() > kMaxNameLength) {
+  if (requested.interval_seconds() == 0 ||
+      requested.interval_seconds() > kMaxScheduleIntervalSeconds || requested.keep_count() == 0 ||
+      requested.keep_count() > kMaxKeepCount || schedule->name().size() > kMaxNameLength) {
     co_return make_error(ErrorCode::kInvalidArgument,
                          "interval_seconds={} must be from 1 to {}, keep_count={} from 1 to {}, "
                          "and the name {} at most {} characters",
-                         requested.interval_seconds(), kMaxIntervalSeconds, requested.keep_count(),
-                         kMaxKeepCount, schedule->name(), kMaxNameLength);
+                         requested.interval_seconds(), kMaxScheduleIntervalSeconds,
+                         requested.keep_count(), kMaxKeepCount, schedule->name(), kMaxNameLength);
   }
   schedule->set_interval_seconds(requested.interval_seconds());
   schedule->set_keep_count(requested.keep_count());
