@@ -3,12 +3,13 @@
 #include <algorithm>
 #include <atomic>
 #include <map>
-#include <mutex>
 #include <optional>
 #include <random>
 
 #include "backup/backup_deletion.h"
 #include "backup/group_roster.h"
+#include "backup/index_reader.h"
+#include "backup/object_verifier.h"
 #include "backup/orphaned_indexes.h"
 #include "backup/task_pool.h"
 
@@ -38,49 +39,22 @@ Result<std::vector<StoredBackup>> find_instances(const Repository& repository,
   return repository.read_backups(directory, *entries);
 }
 
-// Reads the group's data objects with these ids, and returns those that are missing or damaged.
-Result<std::vector<std::string>> find_damaged_objects(const Repository& repository,
-                                                      const BackupEntry& entry,
-                                                      const std::vector<std::string>& ids) {
-  std::mutex mutex;
-  std::vector<std::string> damaged_ids;
-  const auto check_object = [&](const std::string& id) {
-    Status status = repository.read_contents(entry.make_data_key(id)).get_status();
-    if (!is_damage(status)) {
-      return status;
-    }
-    const std::lock_guard lock(mutex);
-    damaged_ids.push_back(id);
-    return Status();
-  };
-  TaskPool pool;
-  for (const std::string& id : ids) {
-    RETURN_IF_ERROR(pool.submit_task(std::bind_front(check_object, id)));
+// Reads all of their objects. Returns false if one is missing or damaged.
+Result<bool> has_all_objects(const Repository& repository,
+                             const std::vector<StoredBackup>& backups) {
+  ObjectVerifier verifier(repository, backups.front().entry.group);
+  RETURN_IF_ERROR(verifier.load_records());
+  Status status;
+  for (auto backup = backups.begin(); backup != backups.end() && status.is_ok(); ++backup) {
+    status = backup->manifest.is_ok()
+                 ? verifier.verify_backup(*backup->manifest, TrustedEvidence::kNone)
+                 : backup->manifest.get_status();
   }
-  RETURN_IF_ERROR(pool.wait_for_tasks());
-  return damaged_ids;
-}
-
-// Returns false if one of its objects is missing or damaged.
-Result<bool> has_all_objects(const Repository& repository, const StoredBackup& backup) {
-  if (!backup.manifest.is_ok()) {
-    return false;
+  if (!is_damage(status)) {
+    RETURN_IF_ERROR(status);
   }
-  std::vector<std::string> pack_ids;
-  for (const Manifest::Region& region : backup.manifest->regions()) {
-    const auto index =
-        repository.read_message<proto::BackupIndex>(backup.entry.make_data_key(region.object_id()));
-    if (is_damage(index.get_status())) {
-      return false;
-    }
-    RETURN_IF_ERROR(index);
-    for (const proto::BackupIndex::Pack& pack : index->packs()) {
-      pack_ids.push_back(pack.object_id());
-    }
-  }
-  const auto damaged_ids = find_damaged_objects(repository, backup.entry, pack_ids);
-  RETURN_IF_ERROR(damaged_ids);
-  return damaged_ids->empty();
+  RETURN_IF_ERROR(verifier.save_records());
+  return status.is_ok();
 }
 
 // Another request for the manifest or the confirmation may take effect after this command. A
@@ -106,7 +80,8 @@ class BackupWriter {
         source_(source),
         report_progress_(report_progress),
         report_{.manifest = description},
-        entry_(repository.make_entry(report_.manifest)) {}
+        entry_(repository.make_entry(report_.manifest)),
+        verifier_(repository, entry_.group) {}
 
   Result<CreationReport> write_backup(bool is_resumed) {
     RETURN_IF_ERROR(
@@ -120,9 +95,7 @@ class BackupWriter {
                                                 make_deletion_marker(repository_, entry_)));
     }
     RETURN_IF_ERROR(update_roster(repository_, entry_.group, {entry_}));
-    Result<GroupInventory> inventory = read_inventory(repository_, entry_);
-    RETURN_IF_ERROR(inventory);
-    inventory_ = *std::move(inventory);
+    RETURN_IF_ERROR(load_inventory());
     if (!report_.manifest.is_full()) {
       RETURN_IF_ERROR(find_parent());
     }
@@ -132,6 +105,7 @@ class BackupWriter {
     }
     RETURN_IF_ERROR(pool_.wait_for_tasks());
     RETURN_IF_ERROR(publish_manifest());
+    RETURN_IF_ERROR(verifier_.save_records());
     report_.read_bytes = read_bytes_;
     report_.stored_bytes = stored_bytes_;
     return report_;
@@ -143,6 +117,17 @@ class BackupWriter {
     std::vector<VolumeExtent> changes;
     std::uint64_t changed_bytes = 0;  // Without zeroes.
   };
+
+  Status load_inventory() {
+    Result<std::set<std::string>> reserved_ids = read_reserved_ids(repository_, entry_);
+    RETURN_IF_ERROR(reserved_ids);
+    inventory_.reserved_ids = *std::move(reserved_ids);
+    RETURN_IF_ERROR(verifier_.load_records());
+    for (const auto& [id, fingerprint] : verifier_.get_listing()) {
+      inventory_.stored_ids.insert(id);
+    }
+    return {};
+  }
 
   // It prefers the latest earlier snapshot, and then the first later one.
   Status find_parent() {
@@ -181,6 +166,7 @@ class BackupWriter {
         regions_[region.index()].parent_index_id = region.object_id();
       }
       base_ = snapshot;
+      parent_ = *parent;
       report_.parent_name = parent->name();
       break;
     }
@@ -188,13 +174,15 @@ class BackupWriter {
   }
 
   Result<bool> has_intact_indexes(const Manifest& manifest) const {
-    std::vector<std::string> ids;
-    for (const Manifest::Region& region : manifest.regions()) {
-      ids.push_back(region.object_id());
+    IndexReader indexes(repository_, entry_, manifest);
+    for (int count = 0; count < manifest.regions_size(); ++count) {
+      const Status status = indexes.read_next_index().get_status();
+      if (is_damage(status)) {
+        return false;
+      }
+      RETURN_IF_ERROR(status);
     }
-    const auto damaged_ids = find_damaged_objects(repository_, entry_, ids);
-    RETURN_IF_ERROR(damaged_ids);
-    return damaged_ids->empty();
+    return true;
   }
 
   Status load_changes() {
@@ -223,18 +211,18 @@ class BackupWriter {
     return description;
   }
 
-  // Reads the stored objects among `ids` that this command has not read yet, and makes the damaged
-  // ones unusable. Returns false if there was one.
+  // Checks the stored objects among `ids` that this command has not checked yet, and makes the
+  // damaged ones unusable. Returns false if there was one.
   Result<bool> verify_reused_objects(std::vector<std::string> ids) {
     std::erase_if(ids, [this](const std::string& id) {
       return !inventory_.is_usable(id) || !verified_ids_.insert(id).second;
     });
-    const auto damaged_ids = find_damaged_objects(repository_, entry_, ids);
-    RETURN_IF_ERROR(damaged_ids);
-    for (const std::string& id : *damaged_ids) {
+    const auto errors = verifier_.find_damaged_objects(ids, TrustedEvidence::kReadOrWrite);
+    RETURN_IF_ERROR(errors);
+    for (const auto& [id, error] : *errors) {
       inventory_.stored_ids.erase(id);
     }
-    return damaged_ids->empty();
+    return errors->empty();
   }
 
   // Each pack of the result has an id, and is either intact or not usable.
@@ -262,8 +250,7 @@ class BackupWriter {
   Status write_region(std::uint64_t region_index, const Region& region) {
     Result<proto::BackupIndex> parent = proto::BackupIndex();
     if (!region.parent_index_id.empty()) {
-      parent = repository_.read_message<proto::BackupIndex>(
-          entry_.make_data_key(region.parent_index_id));
+      parent = parent_indexes_.read_next_index();
       RETURN_IF_ERROR(parent);
     }
     Result<proto::BackupIndex> new_index = make_index(region_index, region, *parent);
@@ -317,7 +304,9 @@ class BackupWriter {
     const std::string key = entry_.make_data_key(pack.object_id());
     const std::string object = repository_.key.encode_object(
         key, {reinterpret_cast<const char*>(data->get_bytes().data()), data->get_size()});
-    RETURN_IF_ERROR(repository_.store.write_object(key, object, ExistingFile::kReplace));
+    const auto fingerprint = repository_.store.write_object(key, object, ExistingFile::kReplace);
+    RETURN_IF_ERROR(fingerprint);
+    verifier_.record_write(pack.object_id(), *fingerprint);
     stored_bytes_ += object.size();
     report_progress_(read_bytes_ += pack.size_bytes(), total_bytes_);
     return {};
@@ -371,8 +360,11 @@ class BackupWriter {
   const ProgressCallback& report_progress_;
   CreationReport report_;
   const BackupEntry entry_;
+  ObjectVerifier verifier_;
   GroupInventory inventory_;
-  std::optional<Manifest> base_;
+  std::optional<Manifest> base_;  // The parent's snapshot, under its current name.
+  Manifest parent_;
+  IndexReader parent_indexes_{repository_, entry_, parent_};
   std::map<std::uint64_t, Region> regions_;  // By index.
   std::vector<std::string> used_ids_;
   std::set<std::string> verified_ids_;
@@ -426,11 +418,8 @@ Result<CreationReport> find_or_write_backup(const Repository& repository, Snapsh
   RETURN_IF_ERROR(instances);
   if (!is_full && !instances->complete.empty()) {
     // An interrupted replacement leaves a damaged lower instance, which only a writer may delete.
-    Result<bool> is_whole = true;
-    for (const StoredBackup& backup : instances->complete) {
-      is_whole = *is_whole ? has_all_objects(repository, backup) : is_whole;
-      RETURN_IF_ERROR(is_whole);
-    }
+    const Result<bool> is_whole = has_all_objects(repository, instances->complete);
+    RETURN_IF_ERROR(is_whole);
     if (*is_whole) {
       return CreationReport{.manifest = *instances->complete.back().manifest, .was_present = true};
     }

@@ -33,9 +33,9 @@ struct CreationReport {
 };
 
 // Stores what differs from the nearest snapshot of the volume that has a backup, unless `is_full`.
-// It keeps the packs that an interrupted call for the same snapshot has written. It reads each
-// object that it reuses, and stores the data of a damaged one again. The snapshot's existing backup
-// is replaced if `is_full`, or if it is damaged.
+// It keeps the packs that an interrupted call for the same snapshot has written. It checks each
+// object that it reuses, as ObjectVerifier does, and stores the data of a damaged one again. The
+// snapshot's existing backup is replaced if `is_full`, or if it is damaged.
 Result<CreationReport> create_backup(const Repository& repository, SnapshotSource& source,
                                      bool is_full, const ProgressCallback& report_progress);
 

@@ -4,9 +4,9 @@
 
 #include <algorithm>
 #include <map>
-#include <random>
 
 #include "backup/group_roster.h"
+#include "backup/object_verifier.h"
 #include "backup/orphaned_indexes.h"
 #include "backup/task_pool.h"
 
@@ -34,6 +34,7 @@ class Collector {
       : repository_(repository), entry_(entry), members_(std::move(members)) {}
 
   const std::set<BackupEntry>& get_members() const { return members_; }
+  bool has_live_objects() const { return !live_ids_.empty(); }
 
   // True if the marker names an index that is kept only for a missing manifest. Without the marker,
   // that index would become an orphan.
@@ -183,9 +184,7 @@ class Collector {
 
   // Either a creation reads the record, or the second search finds that creation.
   Result<bool> apply_deletion(const proto::BackupDeletion& deletion) {
-    std::random_device random;
-    const std::string key = entry_.make_deletion_key(
-        fmt::format("{:08x}{:08x}{:08x}{:08x}", random(), random(), random(), random()));
+    const std::string key = entry_.make_deletion_key(generate_random_id());
     RETURN_IF_ERROR(ignore_no_space(repository_.write_message(key, deletion)));
     Result<bool> is_idle = find_live_objects();
     if (is_idle.is_ok() && *is_idle) {
@@ -227,6 +226,9 @@ Result<bool> collect_group(const Repository& repository, const BackupEntry& entr
   if (is_collected.is_ok() && *is_collected) {
     RETURN_IF_ERROR(
         ignore_no_space(update_roster(repository, entry.group, collector.get_members())));
+    if (!collector.has_live_objects()) {
+      RETURN_IF_ERROR(delete_verification_records(repository, entry.group));
+    }
     for (const BackupEntry& marker : *markers) {
       const Result<bool> is_needed = collector.is_marker_needed(marker);
       RETURN_IF_ERROR(is_needed);
@@ -318,8 +320,9 @@ Status require_single_backup(const std::string& name,
 
 }  // namespace
 
-Result<GroupInventory> read_inventory(const Repository& repository, const BackupEntry& entry) {
-  GroupInventory inventory;
+Result<std::set<std::string>> read_reserved_ids(const Repository& repository,
+                                                const BackupEntry& entry) {
+  std::set<std::string> reserved_ids;
   auto ids = repository.store.list_objects(entry.make_deletion_key(""));
   RETURN_IF_ERROR(ids);
   std::erase_if(*ids, [](const std::string& id) { return id.size() != kIdLength; });
@@ -330,14 +333,19 @@ Result<GroupInventory> read_inventory(const Repository& repository, const Backup
     if (const ErrorCode code = deletion.get_status().get_code();
         code != ErrorCode::kNotFound && code != ErrorCode::kCorruption) {
       RETURN_IF_ERROR(deletion);
-      inventory.reserved_ids.insert(deletion->object_ids().begin(), deletion->object_ids().end());
+      reserved_ids.insert(deletion->object_ids().begin(), deletion->object_ids().end());
     }
   }
+  return reserved_ids;
+}
+
+Result<GroupInventory> read_inventory(const Repository& repository, const BackupEntry& entry) {
+  Result<std::set<std::string>> reserved_ids = read_reserved_ids(repository, entry);
+  RETURN_IF_ERROR(reserved_ids);
   // It follows the records, so it reflects each deletion that has removed its record.
-  ids = repository.store.list_objects(entry.make_data_key(""));
+  const auto ids = repository.store.list_objects(entry.make_data_key(""));
   RETURN_IF_ERROR(ids);
-  inventory.stored_ids.insert(ids->begin(), ids->end());
-  return inventory;
+  return GroupInventory{*std::move(reserved_ids), {ids->begin(), ids->end()}};
 }
 
 Result<bool> collect_garbage(const Repository& repository, const BackupEntry& entry) {

@@ -16,6 +16,9 @@ struct GroupInventory {
   }
 };
 
+// A listing of the group's data that follows it completes the inventory.
+Result<std::set<std::string>> read_reserved_ids(const Repository& repository,
+                                                const BackupEntry& entry);
 // The usable objects remain while an incomplete entry of the group that precedes the call exists.
 Result<GroupInventory> read_inventory(const Repository& repository, const BackupEntry& entry);
 

@@ -6,6 +6,7 @@
 
 #include "backup/backup_deletion.h"
 #include "backup/group_roster.h"
+#include "backup/object_verifier.h"
 #include "backup/task_pool.h"
 
 namespace twinblk::backup {
@@ -52,8 +53,10 @@ class Verifier {
 
   Status verify_backup(const BackupEntry& entry, VerificationReport& report) {
     if (std::exchange(group_, entry.group) != entry.group) {
+      save_records(report);
       pack_results_.clear();
       index_ids_.clear();
+      RETURN_IF_ERROR(records_.emplace(repository_, group_).load_records());
     }
     const auto manifest = repository_.read_manifest(entry);
     Status status = manifest.get_status();
@@ -90,6 +93,13 @@ class Verifier {
     return {};
   }
 
+  // Those of the latest group.
+  void save_records(VerificationReport& report) {
+    if (const Status status = records_ ? records_->save_records() : Status(); !status.is_ok()) {
+      report.recording_error = status;
+    }
+  }
+
   // Of the data objects that the group's verified backups reference.
   std::size_t get_object_count(const std::string& group) const {
     const auto count = object_counts_.find(group);
@@ -98,16 +108,21 @@ class Verifier {
 
  private:
   Status start_pack(const BackupEntry& entry, const Pack& pack, Status& result) {
-    return pool_.submit_task([this, entry, pack, &result] {
+    return pool_.submit_task([this, entry, pack, &result]() -> Status {
       result = read_pack(repository_, entry, pack).get_status();
       report_progress_(verified_bytes_ += pack.size_bytes(), 0);
-      return is_damage(result) ? Status() : result;
+      if (!is_damage(result)) {
+        RETURN_IF_ERROR(result);
+      }
+      records_->record_read(pack.object_id(), result.is_ok());
+      return Status();
     });
   }
 
   const Repository& repository_;
   const ProgressCallback& report_progress_;
   std::string group_;
+  std::optional<ObjectVerifier> records_;
   std::map<std::string, Status> pack_results_;  // By id.
   std::set<std::string> index_ids_;
   std::map<std::string, std::size_t> object_counts_;  // By group.
@@ -279,6 +294,7 @@ Result<VerificationReport> verify_backups(const Repository& repository, const st
   for (const BackupEntry& entry : *entries) {
     RETURN_IF_ERROR(verifier.verify_backup(entry, report));
   }
+  verifier.save_records(report);
   if (name.empty()) {
     RETURN_IF_ERROR(verify_bookkeeping(repository, report));
     RETURN_IF_ERROR(report_orphaned_indexes(repository, verifier, report));

@@ -38,6 +38,8 @@ struct VerificationReport {
   std::uint64_t backup_count = 0;
   std::uint64_t verified_bytes = 0;
   std::vector<std::string> problems;  // Each names an object, and the backup that needs it.
+  // Why the results could not be recorded for later commands, as in a read-only repository.
+  Status recording_error;
 };
 
 // Reads every object of the backup `name`, or of all complete backups if it is empty.

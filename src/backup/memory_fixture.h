@@ -4,6 +4,7 @@
 
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "backup/backup_reading.h"
 
@@ -17,21 +18,22 @@ class MemoryStore final : public ObjectStore {
     if (!objects.contains(key)) {
       return Status(ErrorCode::kNotFound, key);
     }
+    read_keys.insert(key);
     return objects[key];
   }
 
-  Status write_object(const std::string& key, std::string_view contents,
-                      ExistingFile existing_object) override {
+  Result<std::string> write_object(const std::string& key, std::string_view contents,
+                                   ExistingFile existing_object) override {
     RETURN_IF_ERROR(before_request());
     const std::lock_guard lock(mutex_);
     if (is_full) {
-      return {ErrorCode::kNoSpace, key};
+      return Status(ErrorCode::kNoSpace, key);
     }
     if (existing_object == ExistingFile::kKeep && objects.contains(key)) {
-      return {ErrorCode::kAlreadyExists, key};
+      return Status(ErrorCode::kAlreadyExists, key);
     }
     objects[key] = contents;
-    return {};
+    return compute_fingerprint(key);
   }
 
   Status delete_object(const std::string& key) override {
@@ -53,11 +55,31 @@ class MemoryStore final : public ObjectStore {
     return names;
   }
 
+  Result<Fingerprints> list_fingerprints(const std::string& directory) override {
+    const auto names = list_objects(directory);
+    RETURN_IF_ERROR(names);
+    const std::lock_guard lock(mutex_);
+    Fingerprints fingerprints;
+    for (const std::string& name : *names) {
+      fingerprints[name] = compute_fingerprint(directory + name);
+    }
+    return fingerprints;
+  }
+
   std::map<std::string, std::string> objects;
+  std::set<std::string> read_keys;
+  bool hides_changes = false;  // Fingerprints are constant, as under bit rot.
   bool is_full = false;
   std::function<Status()> before_request = [] { return Status(); };
 
  private:
+  std::string compute_fingerprint(const std::string& key) const {
+    const auto object = objects.find(key);
+    return hides_changes || object == objects.end()
+               ? "constant"
+               : std::to_string(std::hash<std::string>()(object->second));
+  }
+
   std::mutex mutex_;
 };
 

@@ -27,6 +27,7 @@ bool is_valid_message(const proto::BackupManifest& manifest);
 bool is_valid_message(const proto::BackupIndex& index);
 inline bool is_valid_message(const proto::BackupDeletion& /*deletion*/) { return true; }
 inline bool is_valid_message(const proto::BackupRoster& /*roster*/) { return true; }
+inline bool is_valid_message(const proto::BackupVerification& /*record*/) { return true; }
 
 // Each result has at most kMaxPackBytes.
 std::vector<std::vector<VolumeExtent>> split_into_packs(const std::vector<VolumeExtent>& extents);

@@ -58,7 +58,7 @@ Status create_config(ObjectStore& store, std::string_view password, bool may_cre
   }
   const Result<std::string> config = RepositoryKey::create_config(password, kDefaultCostExponent);
   RETURN_IF_ERROR(config);
-  const Status status = store.write_object("config", *config, ExistingFile::kKeep);
+  const Status status = store.write_object("config", *config, ExistingFile::kKeep).get_status();
   return status.get_code() == ErrorCode::kAlreadyExists ? Status() : status;
 }
 
@@ -253,8 +253,10 @@ Result<std::string> Repository::read_contents(const std::string& object_key) con
 Status Repository::write_message(const std::string& object_key,
                                  const google::protobuf::MessageLite& message,
                                  ExistingFile existing_object) const {
-  return store.write_object(object_key, key.encode_object(object_key, message.SerializeAsString()),
-                            existing_object);
+  return store
+      .write_object(object_key, key.encode_object(object_key, message.SerializeAsString()),
+                    existing_object)
+      .get_status();
 }
 
 }  // namespace twinblk::backup

@@ -3,6 +3,7 @@
 // The objects of a repository. docs/reference/formats/backup-repository.md has the layout, and the
 // protocol between concurrent commands.
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -10,6 +11,7 @@
 #include "backup/region_index.h"
 #include "backup/repository_key.h"
 #include "backup/store/object_store.h"
+#include "base/schedule.h"
 
 namespace twinblk::backup {
 
@@ -20,6 +22,7 @@ inline constexpr const char* kCancelledDirectory = "cancelled/";
 inline constexpr const char* kDeletedDirectory = "deleted/";
 inline constexpr const char* kRetriedDirectory = "retried/";
 inline constexpr const char* kRosterDirectory = "rosters/";
+inline constexpr const char* kVerifiedDirectory = "verified/";
 
 // True for the error of an object that is missing or cannot be authenticated.
 inline bool is_damage(const Status& status) {
@@ -113,6 +116,7 @@ class Repository {
 
   ObjectStore& store;
   RepositoryKey key;
+  std::function<std::time_t()> get_unix_time = [] { return std::time(nullptr); };
 };
 
 }  // namespace twinblk::backup

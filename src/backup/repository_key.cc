@@ -83,6 +83,10 @@ Result<RepositoryKey> derive_password_key(std::string_view password, std::string
 
 }  // namespace
 
+std::string generate_random_id() {
+  return absl::BytesToHexString(generate_random_bytes(kIdLength / 2));
+}
+
 Status make_damage_error(std::string_view object_key, std::string_view cause) {
   return make_error(ErrorCode::kCorruption, "the repository is damaged: object {} {}", object_key,
                     cause);

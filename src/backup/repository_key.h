@@ -31,6 +31,9 @@ class RepositoryKey {
   std::string secret_;
 };
 
+// Of kIdLength hexadecimal digits.
+std::string generate_random_id();
+
 Status make_damage_error(std::string_view object_key, std::string_view cause);
 
 }  // namespace twinblk::backup

@@ -103,6 +103,9 @@ TEST_F(RepositoryTest, CreationWhileDeletionIsPausedAtAnyRequestKeepsItsObjects)
 TEST_F(RepositoryTest, VerificationNamesEachChangedTruncatedOrExchangedObject) {
   reset_repository();
   auto originals = store_.objects;
+  // Each verification replaces these; see ObjectVerifierTest.DamagedRecordVouchesForNothing.
+  std::erase_if(originals,
+                [](const auto& object) { return object.first.starts_with(kVerifiedDirectory); });
   std::string other_object = originals.rbegin()->second;
   for (const auto& [key, original] : originals) {
     std::string changed = original;

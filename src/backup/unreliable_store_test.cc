@@ -17,16 +17,16 @@ class UnreliableStore final : public ObjectStore {
     return store_.read_object(key);
   }
 
-  Status write_object(const std::string& key, std::string_view contents,
-                      ExistingFile existing_object) override {
+  Result<std::string> write_object(const std::string& key, std::string_view contents,
+                                   ExistingFile existing_object) override {
     if (is_full) {
-      return {ErrorCode::kNoSpace, key};
+      return Status(ErrorCode::kNoSpace, key);
     }
     const auto request = [=, this, copy = std::string(contents)] {
-      return store_.write_object(key, copy, existing_object);
+      return store_.write_object(key, copy, existing_object).get_status();
     };
     unanswered_write_count_ += duplicate_request(request) ? 1 : 0;
-    return request();
+    return store_.write_object(key, contents, existing_object);
   }
 
   Status delete_object(const std::string& key) override {
@@ -39,6 +39,13 @@ class UnreliableStore final : public ObjectStore {
     auto names = store_.list_objects(directory);
     std::erase_if(*names, [&](const std::string& name) { return is_omitted(directory + name); });
     return names;
+  }
+
+  Result<Fingerprints> list_fingerprints(const std::string& directory) override {
+    auto fingerprints = store_.list_fingerprints(directory);
+    std::erase_if(*fingerprints,
+                  [&](const auto& object) { return is_omitted(directory + object.first); });
+    return fingerprints;
   }
 
   std::uint64_t count_unanswered_writes() const override { return unanswered_write_count_; }

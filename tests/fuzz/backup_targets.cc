@@ -2,6 +2,7 @@
 // reach the parsers behind the authentication.
 
 #include "backup/memory_fixture.h"
+#include "backup/object_verifier.h"
 #include "fuzz_targets.h"
 
 namespace twinblk {
@@ -30,6 +31,7 @@ const std::map<std::string, std::string>& get_seed_objects() {
     store.objects.erase(entry.make_key(kRetriedDirectory));
     store.objects.erase(entry.make_key(kConfirmedDirectory));
     store.objects.erase(kRosterDirectory + entry.group);
+    CHECK(delete_verification_records(repository, entry.group).is_ok());
     return store.objects;
   }();
   return objects;

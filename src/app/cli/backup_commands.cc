@@ -138,6 +138,10 @@ Status run_verification(const Invocation& invocation, const Repository& reposito
                         BackupArguments& arguments) {
   const auto report = verify_backups(repository, arguments.name, show_progress("verifying"));
   RETURN_IF_ERROR(report);
+  if (!report->recording_error.is_ok()) {
+    fmt::print(stderr, "twinblk: warning: later backups and prunes cannot use these results: {}\n",
+               report->recording_error);
+  }
   if (!report->problems.empty()) {
     return make_error(ErrorCode::kCorruption,
                       "{}\nRecover these objects, or repeat `backup create` for each "

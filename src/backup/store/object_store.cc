@@ -26,6 +26,17 @@ Status create_durable_directory(const fs::path& path) {
                : sync_parent_directory(path);
 }
 
+// A directory stores no checksums. The status change time takes their place: the kernel advances it
+// at every write, and no program can set it.
+std::string read_fingerprint(const fs::path& path) {
+  struct stat attributes{};
+  if (stat(path.c_str(), &attributes) != 0) {
+    return "";
+  }
+  return fmt::format("{} {}.{:09}", attributes.st_size, attributes.st_ctim.tv_sec,
+                     attributes.st_ctim.tv_nsec);
+}
+
 // The root may be on a share. Without that share its path denotes nothing or another directory,
 // where an object would be neither stored nor proven absent.
 class DirectoryStore final : public ObjectStore {
@@ -37,9 +48,12 @@ class DirectoryStore final : public ObjectStore {
     return run_in_root([&] { return read_file(key); });
   }
 
-  Status write_object(const std::string& key, std::string_view contents,
-                      ExistingFile existing_object) override {
-    return run_in_root([&] { return write_file(key, contents, existing_object); });
+  Result<std::string> write_object(const std::string& key, std::string_view contents,
+                                   ExistingFile existing_object) override {
+    return run_in_root([&]() -> Result<std::string> {
+      RETURN_IF_ERROR(write_file(key, contents, existing_object));
+      return read_fingerprint(root_ / key);
+    });
   }
 
   Status delete_object(const std::string& key) override {
@@ -48,6 +62,18 @@ class DirectoryStore final : public ObjectStore {
 
   Result<std::vector<std::string>> list_objects(const std::string& directory) override {
     return run_in_root([&] { return list_files(directory); });
+  }
+
+  Result<Fingerprints> list_fingerprints(const std::string& directory) override {
+    return run_in_root([&]() -> Result<Fingerprints> {
+      const auto names = list_files(directory);
+      RETURN_IF_ERROR(names);
+      Fingerprints fingerprints;
+      for (const std::string& name : *names) {
+        fingerprints[name] = read_fingerprint(root_ / directory / name);
+      }
+      return fingerprints;
+    });
   }
 
   Status check_presence() const override {

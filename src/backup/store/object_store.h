@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <map>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -15,6 +16,10 @@ namespace twinblk::backup {
 
 inline constexpr std::uint64_t kMaxObjectBytes = 64 * kMiB;
 
+// By name: what the store knows of an object's contents without reading them. It changes with every
+// write to the object, and is empty if the store has no such knowledge.
+using Fingerprints = std::map<std::string, std::string>;
+
 // Named byte strings. Calls block, and may come from several threads. Each is atomic and durable,
 // and every later call observes it. Errors name the object.
 class ObjectStore {
@@ -23,16 +28,18 @@ class ObjectStore {
 
   // Fails with kNotFound if it does not exist.
   virtual Result<std::string> read_object(const std::string& key) = 0;
-  // Fails with kAlreadyExists if it exists and is to be kept, and with kNoSpace if the store is
-  // full.
-  virtual Status write_object(const std::string& key, std::string_view contents,
-                              ExistingFile existing_object) = 0;
+  // Returns its fingerprint. Fails with kAlreadyExists if it exists and is to be kept, and with
+  // kNoSpace if the store is full.
+  virtual Result<std::string> write_object(const std::string& key, std::string_view contents,
+                                           ExistingFile existing_object) = 0;
   // Succeeds if it does not exist.
   virtual Status delete_object(const std::string& key) = 0;
   // `directory` ends with a slash. The results omit it, and have either the name or the objects of
   // each subdirectory. An overloaded server may omit objects, so only read_object() shows that one
   // does not exist.
   virtual Result<std::vector<std::string>> list_objects(const std::string& directory) = 0;
+  // As list_objects(), for a directory without subdirectories.
+  virtual Result<Fingerprints> list_fingerprints(const std::string& directory) = 0;
   // How many writes were sent without a definite answer. Each may take effect at any later time,
   // even if its call was retried and has succeeded. So may a deletion.
   virtual std::uint64_t count_unanswered_writes() const { return 0; }

@@ -6,6 +6,7 @@
 #include <atomic>
 #include <mutex>
 #include <pugixml.hpp>
+#include <ranges>
 #include <thread>
 
 #include "backup/store/object_store.h"
@@ -30,6 +31,13 @@ std::string compute_digest(const EVP_MD* algorithm, std::string_view data) {
                  &size_bytes, algorithm, nullptr);
   digest.resize(result == 1 ? size_bytes : 0);
   return digest;
+}
+
+// Servers differ in whether a listing quotes the ETag.
+std::string make_fingerprint(std::uint64_t size_bytes, std::string entity_tag) {
+  std::erase(entity_tag, '"');
+  return entity_tag.empty() ? ""
+                            : fmt::format("{} {}", size_bytes, encode_url_component(entity_tag));
 }
 
 Status convert_response(const HttpRequest& request, const HttpResponse& response,
@@ -70,11 +78,13 @@ class S3Store final : public ObjectStore {
         credentials_(std::move(credentials)) {}
 
   Result<std::string> read_object(const std::string& key) override {
-    return send_request(make_request("GET", key));
+    Result<HttpResponse> response = send_request(make_request("GET", key));
+    RETURN_IF_ERROR(response);
+    return std::move(response->body);
   }
 
-  Status write_object(const std::string& key, std::string_view contents,
-                      ExistingFile existing_object) override {
+  Result<std::string> write_object(const std::string& key, std::string_view contents,
+                                   ExistingFile existing_object) override {
     HttpRequest request = make_request("PUT", key);
     request.body = contents;
     request.headers.emplace_back("Content-Type: application/octet-stream");
@@ -85,7 +95,9 @@ class S3Store final : public ObjectStore {
     if (existing_object == ExistingFile::kKeep) {
       request.headers.emplace_back("If-None-Match: *");
     }
-    return send_request(std::move(request)).get_status();
+    const Result<HttpResponse> response = send_request(std::move(request));
+    RETURN_IF_ERROR(response);
+    return make_fingerprint(contents.size(), response->entity_tag);
   }
 
   Status delete_object(const std::string& key) override {
@@ -94,8 +106,15 @@ class S3Store final : public ObjectStore {
   }
 
   Result<std::vector<std::string>> list_objects(const std::string& directory) override {
+    const Result<Fingerprints> fingerprints = list_fingerprints(directory);
+    RETURN_IF_ERROR(fingerprints);
+    const auto names = std::views::keys(*fingerprints);
+    return std::vector<std::string>(names.begin(), names.end());
+  }
+
+  Result<Fingerprints> list_fingerprints(const std::string& directory) override {
     const std::string prefix = prefix_ + directory;
-    std::vector<std::string> names;
+    Fingerprints fingerprints;
     std::string token;
     while (true) {
       // libcurl signs the query as it is, so its keys must be sorted.
@@ -104,19 +123,21 @@ class S3Store final : public ObjectStore {
           "?{}list-type=2&prefix={}",
           token.empty() ? "" : fmt::format("continuation-token={}&", encode_url_component(token)),
           encode_url_component(prefix));
-      const Result<std::string> body = send_request(request);
-      RETURN_IF_ERROR(body);
+      const Result<HttpResponse> response = send_request(request);
+      RETURN_IF_ERROR(response);
       pugi::xml_document document;
-      bool is_valid = document.load_buffer(body->data(), body->size());
+      bool is_valid = document.load_buffer(response->body.data(), response->body.size());
       const pugi::xml_node page = document.child("ListBucketResult");
       for (const pugi::xml_node object : page.children("Contents")) {
         const std::string_view key = object.child_value("Key");
         is_valid = is_valid && key.starts_with(prefix);
-        names.emplace_back(is_valid ? key.substr(prefix.size()) : "");
+        fingerprints.emplace(
+            is_valid ? key.substr(prefix.size()) : "",
+            make_fingerprint(object.child("Size").text().as_ullong(), object.child_value("ETag")));
       }
       const std::string_view truncation = page.child_value("IsTruncated");
       if (is_valid && truncation == "false") {
-        return names;
+        return fingerprints;
       }
       const std::string previous = std::exchange(token, page.child_value("NextContinuationToken"));
       if (!is_valid || token.empty() || token == previous) {
@@ -168,7 +189,7 @@ class S3Store final : public ObjectStore {
     }
   }
 
-  Result<std::string> send_request(HttpRequest request) {
+  Result<HttpResponse> send_request(HttpRequest request) {
     request.headers.push_back("x-amz-content-sha256: " +
                               absl::BytesToHexString(compute_digest(EVP_sha256(), request.body)));
     Backoff backoff(options_.max_retry_delay / 128, options_.max_retry_delay);
@@ -180,7 +201,7 @@ class S3Store final : public ObjectStore {
                           ? convert_response(request, *response, credentials.is_from_file)
                           : response.get_status();
       if (status.is_ok()) {
-        return std::move(response->body);
+        return response;
       }
       const bool is_timeout = status.get_code() == ErrorCode::kTimeout;
       const bool is_transient = is_timeout || status.get_code() == ErrorCode::kUnavailable;

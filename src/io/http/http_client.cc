@@ -133,6 +133,10 @@ Result<HttpResponse> HttpClient::send_request(const HttpRequest& request) {
   curl_off_t retry_seconds = 0;
   curl_easy_getinfo(handle, CURLINFO_RETRY_AFTER, &retry_seconds);
   response.retry_delay = std::chrono::seconds(std::clamp<curl_off_t>(retry_seconds, 0, 3600));
+  if (curl_header* header = nullptr;
+      curl_easy_header(handle, "ETag", 0, CURLH_HEADER, -1, &header) == CURLHE_OK) {
+    response.entity_tag = header->value;
+  }
   curl_easy_reset(handle);
   if (code == CURLE_ABORTED_BY_CALLBACK) {
     return make_error(ErrorCode::kTimeout, "{} {}: no byte was transferred for timeout_ms={}",

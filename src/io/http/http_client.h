@@ -32,6 +32,7 @@ struct HttpRequest {
 struct HttpResponse {
   int status_code = 0;
   std::string body;
+  std::string entity_tag;  // The ETag header.
   // Of status 307 or 308, unless it would replace https by another scheme.
   std::string redirect_url;
   Duration retry_delay = Duration::zero();  // From Retry-After; at most an hour.
