@@ -1,9 +1,9 @@
 #include "app/cli/commands.h"
+#include "app/cli/repository_command.h"
 #include "app/cli/transfer_commands.h"
 #include "app/transfer/cluster_snapshot.h"
 #include "app/transfer/volume_copy.h"
 #include "backup/backup_deletion.h"
-#include "io/whole_file.h"
 
 namespace twinblk {
 namespace {
@@ -11,16 +11,11 @@ namespace {
 using backup::Repository;
 
 struct BackupArguments {
+  RepositoryOptions repository;
   std::string name;
-  std::string repository_url;
-  std::string password_path;
   std::string id;
-  bool is_creation = false;
-  bool needs_existing_repository = false;
-  bool accepts_empty_directory = false;
   bool is_full = false;
-  StagingOptions target;                     // A creation uses only the host.
-  std::optional<backup::Deadline> deadline;  // Of the repository's store.
+  StagingOptions target;  // A creation uses only the host.
 };
 
 using BackupAction = Status (*)(const Invocation&, const Repository&, BackupArguments&);
@@ -39,20 +34,6 @@ Result<std::string> parse_listed_name(std::string_view text) {
   return is_key ? Result<std::string>(std::string(text)) : parse_backup_name(text);
 }
 
-// Returns the contents without a byte-order mark and final line endings.
-Result<std::string> read_password(const std::string& path) {
-  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
-  const Result<std::string> contents = read_whole_file(path);
-  RETURN_IF_ERROR(contents);
-  std::string_view password = *contents;
-  password.remove_prefix(password.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
-  password = password.substr(0, password.find_last_not_of("\r\n") + 1);
-  if (password.empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "--password-file {} is empty", path);
-  }
-  return std::string(password);
-}
-
 Json convert_to_json(const proto::BackupManifest& manifest) {
   return {{"name", manifest.name()},
           {"snapshot_id", make_nullable(manifest.snapshot_id())},
@@ -61,47 +42,10 @@ Json convert_to_json(const proto::BackupManifest& manifest) {
           {"data_bytes", manifest.data_bytes()}};
 }
 
-// Returns whether the store's directory was registered before.
-Result<bool> register_repository(TransferSession& session, const backup::ObjectStore& store,
-                                 bool is_dry_run) {
-  admin::v1::RegisterRepositoryRequest request;
-  request.set_path(store.get_directory_path());
-  if (request.path().empty()) {
-    return false;
-  }
-  request.set_is_dry_run(is_dry_run);
-  const auto response = session.call_manager<admin::v1::RegisterRepositoryResponse>(request);
-  RETURN_IF_ERROR(response);
-  return response->was_registered();
-}
-
-// Fails if the store has no repository, and its share may be absent.
-Status check_share_presence(const Invocation& invocation, backup::ObjectStore& store) {
-  if (store.get_directory_path().empty()) {
-    return {};
-  }
-  RETURN_IF_ERROR(store.check_presence());
-  const auto session = open_transfer_session(invocation);
-  RETURN_IF_ERROR(session);
-  // The query precedes the read, since a concurrent command creates the repository and then
-  // registers it.
-  const Result<bool> was_registered = register_repository(**session, store, /*is_dry_run=*/true);
-  RETURN_IF_ERROR(was_registered);
-  if (*was_registered &&
-      store.read_object("config").get_status().get_code() == ErrorCode::kNotFound) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "{} had a repository at an earlier backup, and its object config is missing "
-                      "now; mount its share, or pass --create to begin a new repository there",
-                      store.get_directory_path());
-  }
-  return {};
-}
-
 Status run_creation(const Invocation& invocation, const Repository& repository,
                     BackupArguments& arguments) {
   const auto session = open_transfer_session(invocation);
   RETURN_IF_ERROR(session);
-  RETURN_IF_ERROR(register_repository(**session, repository.store, /*is_dry_run=*/false));
   const auto snapshot = open_cluster_snapshot(**session, arguments.name, arguments.target.host);
   RETURN_IF_ERROR(snapshot);
   const auto report = create_backup(repository, **snapshot, arguments.is_full,
@@ -195,7 +139,7 @@ Result<std::uint64_t> restore_latest_instance(TransferSession& session,
 
 Status run_restore(const Invocation& invocation, const Repository& repository,
                    BackupArguments& arguments) {
-  const auto session = open_transfer_session(invocation, arguments.deadline);
+  const auto session = open_transfer_session(invocation, arguments.repository.deadline);
   RETURN_IF_ERROR(session);
   const auto copied_bytes = restore_latest_instance(**session, repository, arguments);
   RETURN_IF_ERROR(copied_bytes);
@@ -208,45 +152,21 @@ Status run_restore(const Invocation& invocation, const Repository& repository,
                                   format_size(volume.size_bytes())));
 }
 
-Status run_with_repository(BackupAction action, const std::shared_ptr<BackupArguments>& arguments,
-                           const Invocation& invocation) {
-  const Result<std::string> password = read_password(arguments->password_path);
-  RETURN_IF_ERROR(password);
-  const auto store = backup::open_object_store(arguments->repository_url,
-                                               arguments->deadline.emplace(invocation.timeout));
-  RETURN_IF_ERROR(store);
-  const bool may_create = arguments->is_creation && !arguments->needs_existing_repository;
-  if (may_create && !arguments->accepts_empty_directory) {
-    RETURN_IF_ERROR(check_share_presence(invocation, **store));
-  }
-  const auto repository =
-      Repository::open_repository(**store, *password, may_create, arguments->is_creation);
-  RETURN_IF_ERROR(repository);
-  return action(invocation, *repository, *arguments);
-}
-
 struct BackupCommand {
   Command command;
   Option name;
   BackupArguments& arguments;
 };
 
-BackupCommand add_backup_command(Command group, CommandSpecification specification,
+BackupCommand add_backup_command(Command group, const CommandSpecification& specification,
                                  BackupAction action,
                                  const Parser<std::string>& name_parser = parse_backup_name) {
   const auto arguments = std::make_shared<BackupArguments>();
-  specification.example += " --repository s3://backups/site1 --password-file backup.key";
-  specification.default_timeout = kTransferTimeout;
   const Command command =
-      group.add_command(specification, std::bind_front(run_with_repository, action, arguments));
-  command
-      .add_text({"--repository", "URL", "file:///PATH or s3://BUCKET[/PREFIX]"},
-                arguments->repository_url)
-      .set_required();
-  command
-      .add_text({"--password-file", "FILE", "The file with the repository's password"},
-                arguments->password_path)
-      .set_required();
+      add_repository_command(group, specification, arguments->repository,
+                             [=](const Invocation& invocation, const Repository& repository) {
+                               return action(invocation, repository, *arguments);
+                             });
   return {command, command.add_value({"NAME", "", "VOLUME@SNAPSHOT"}, name_parser, arguments->name),
           *arguments};
 }
@@ -268,11 +188,7 @@ void add_backup_commands(Command root) {
        "backup create vm1@monday"},
       run_creation);
   create.name.set_required();
-  create.arguments.is_creation = true;
-  create.command.add_flag("--no-create", "Fail if no repository exists, as on an unmounted share",
-                          create.arguments.needs_existing_repository);
-  create.command.add_flag("--create", "Begin a repository also where a share may be absent",
-                          create.arguments.accepts_empty_directory);
+  add_creation_options(create.command, create.arguments.repository);
   create.command.add_flag("--full", "Store all data again, and share none with earlier backups",
                           create.arguments.is_full);
   add_host_option(create.command, create.arguments.target.host);
@@ -301,6 +217,8 @@ void add_backup_commands(Command root) {
                  *restore.arguments.target.volume.mutable_name())
       .set_required();
   add_staging_options(restore.command, restore.arguments.target);
+
+  add_retention_commands(group);
 }
 
 }  // namespace twinblk

@@ -1,5 +1,6 @@
 #include "app/cli/admin_session.h"
 #include "app/cli/commands.h"
+#include "app/cli/shared_options.h"
 
 namespace twinblk {
 namespace {
@@ -10,15 +11,6 @@ Json convert_to_json(const SnapshotSchedule& schedule) {
   return {{"name", schedule.name()},
           {"interval_seconds", schedule.interval_seconds()},
           {"keep_count", schedule.keep_count()}};
-}
-
-Result<std::uint64_t> parse_interval_seconds(std::string_view text) {
-  const Result<Duration> interval = parse_duration(text);
-  RETURN_IF_ERROR(interval);
-  if (*interval % std::chrono::seconds(1) != Duration::zero()) {
-    return make_error(ErrorCode::kInvalidArgument, "'{}' is not a whole number of seconds", text);
-  }
-  return static_cast<std::uint64_t>(*interval / std::chrono::seconds(1));
 }
 
 Status set_schedule(const Invocation& invocation, const SnapshotSchedule& schedule) {

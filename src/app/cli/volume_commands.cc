@@ -6,6 +6,7 @@
 #include "app/cli/admin_session.h"
 #include "app/cli/commands.h"
 #include "app/cli/hypervisor_settings.h"
+#include "app/cli/shared_options.h"
 #include "app/cli/volume_activity.h"
 #include "app/daemon/config/config.h"
 
@@ -313,23 +314,6 @@ Status print_volume_list(const Invocation& invocation, const ListVolumesRequest&
   return print_result(invocation, values,
                       format_table(values, {"name", "size_bytes", "paid_iops", "state",
                                             "attached_host", "mirror_host", "dirty_bytes"}));
-}
-
-void add_label_option(Command command, std::string description,
-                      google::protobuf::Map<std::string, std::string>& labels) {
-  command.add_repeated_option(
-      {"--label", "KEY=VALUE", std::move(description)},
-      [&labels](const std::string& text) -> Status {
-        const bool is_utf8 =
-            Json::parse(Json(text).dump(-1, ' ', false, Json::error_handler_t::ignore)) == text;
-        const std::size_t separator = text.find('=');
-        if (separator == std::string::npos || !is_utf8) {
-          return make_error(ErrorCode::kInvalidArgument,
-                            "expected KEY=VALUE in UTF-8, but got '{}'", text);
-        }
-        labels[text.substr(0, separator)] = text.substr(separator + 1);
-        return {};
-      });
 }
 
 void add_list_command(Command group) {

@@ -1,1 +1,1 @@
-add_component(transfer LIBRARIES twinblk_backup twinblk_daemon PkgConfig::nbd)
+add_component(transfer LIBRARIES twinblk_backup twinblk_daemon twinblk_metrics PkgConfig::nbd)

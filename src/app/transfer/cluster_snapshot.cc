@@ -19,6 +19,20 @@ Manifest describe_snapshot(const api::Snapshot& snapshot) {
   return manifest;
 }
 
+Result<std::vector<api::Snapshot>> list_snapshots(TransferSession& session,
+                                                  const std::string& volume_name) {
+  std::vector<api::Snapshot> snapshots;
+  api::ListSnapshotsRequest request;
+  request.set_volume_name(volume_name);
+  do {
+    const auto page = session.call_manager<api::ListSnapshotsResponse>(request);
+    RETURN_IF_ERROR(page);
+    snapshots.insert(snapshots.end(), page->snapshots().begin(), page->snapshots().end());
+    request.set_page_token(page->next_page_token());
+  } while (!request.page_token().empty());
+  return snapshots;
+}
+
 class ClusterSnapshot final : public backup::SnapshotSource {
  public:
   ClusterSnapshot(TransferSession& session, const api::Snapshot& snapshot,
@@ -42,15 +56,10 @@ class ClusterSnapshot final : public backup::SnapshotSource {
   Result<std::vector<Manifest>> list_volume_snapshots() override {
     std::vector<Manifest> snapshots;
     const Status status = volume_.run_request([&](const std::string& volume_name) -> Status {
+      auto listed = list_snapshots(session_, volume_name);
+      RETURN_IF_ERROR(listed);
       snapshots.clear();
-      api::ListSnapshotsRequest request;
-      request.set_volume_name(volume_name);
-      do {
-        const auto page = session_.call_manager<api::ListSnapshotsResponse>(request);
-        RETURN_IF_ERROR(page);
-        std::ranges::transform(page->snapshots(), std::back_inserter(snapshots), describe_snapshot);
-        request.set_page_token(page->next_page_token());
-      } while (!request.page_token().empty());
+      std::ranges::transform(*listed, std::back_inserter(snapshots), describe_snapshot);
       return {};
     });
     RETURN_IF_ERROR(status);
@@ -103,7 +112,68 @@ Status delete_snapshot(TransferSession& session, const std::string& name) {
   return session.call_manager<api::DeleteSnapshotResponse>(request).get_status();
 }
 
+class ClusterVolume final : public backup::ScheduledVolume {
+ public:
+  ClusterVolume(TransferSession& session, std::string name, std::uint64_t id, std::string host)
+      : session_(session), name_(std::move(name)), id_(id), host_(std::move(host)) {}
+
+  std::uint64_t get_id() const override { return id_; }
+
+  Result<std::vector<std::string>> list_snapshot_names() override {
+    const auto snapshots = list_snapshots(session_, name_);
+    RETURN_IF_ERROR(snapshots);
+    std::vector<std::string> names;
+    for (const api::Snapshot& snapshot : *snapshots) {
+      RETURN_IF_ERROR(check_volume_id(snapshot.volume_id()));
+      names.push_back(snapshot.snapshot());
+    }
+    return names;
+  }
+
+  Status create_snapshot(const std::string& name) override {
+    api::CreateSnapshotsRequest request;
+    request.add_names(name_ + "@" + name);
+    const auto response = session_.call_manager<api::CreateSnapshotsResponse>(request);
+    RETURN_IF_ERROR(response);
+    Status status = check_volume_id(response->snapshots(0).volume_id());
+    if (!status.is_ok()) {
+      RETURN_IF_ERROR(delete_snapshot(name));
+    }
+    return status;
+  }
+
+  Status delete_snapshot(const std::string& name) override {
+    return twinblk::delete_snapshot(session_, name_ + "@" + name);
+  }
+
+  Result<std::unique_ptr<backup::SnapshotSource>> open_snapshot(const std::string& name) override {
+    auto snapshot = open_cluster_snapshot(session_, name_ + "@" + name, host_);
+    RETURN_IF_ERROR(snapshot);
+    RETURN_IF_ERROR(check_volume_id((*snapshot)->get_description().volume_id()));
+    return snapshot;
+  }
+
+ private:
+  Status check_volume_id(std::uint64_t id) const {
+    return id == id_
+               ? Status()
+               : make_error(ErrorCode::kConflict, "another volume has taken the name {}", name_);
+  }
+
+  TransferSession& session_;
+  std::string name_;
+  std::uint64_t id_;
+  std::string host_;
+};
+
 }  // namespace
+
+std::unique_ptr<backup::ScheduledVolume> open_scheduled_volume(TransferSession& session,
+                                                               const std::string& name,
+                                                               std::uint64_t id,
+                                                               const std::string& host) {
+  return std::make_unique<ClusterVolume>(session, name, id, host);
+}
 
 Result<std::unique_ptr<backup::SnapshotSource>> open_cluster_snapshot(TransferSession& session,
                                                                       const std::string& name,

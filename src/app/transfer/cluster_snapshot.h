@@ -1,6 +1,7 @@
 #pragma once
 
 #include "app/transfer/transfer_client.h"
+#include "backup/scheduled_backup.h"
 
 namespace twinblk {
 
@@ -9,6 +10,12 @@ namespace twinblk {
 Result<std::unique_ptr<backup::SnapshotSource>> open_cluster_snapshot(TransferSession& session,
                                                                       const std::string& name,
                                                                       const std::string& host);
+
+// Its calls fail once `name` denotes another volume than `id`.
+std::unique_ptr<backup::ScheduledVolume> open_scheduled_volume(TransferSession& session,
+                                                               const std::string& name,
+                                                               std::uint64_t id,
+                                                               const std::string& host);
 
 // Takes a snapshot whose name starts with `prefix`, calls `use_snapshot` and deletes the snapshot.
 // It first deletes those with that prefix, which killed attempts have left.

@@ -6,54 +6,19 @@ import http.server
 import os
 import random
 import re
-import socket
-import subprocess
 import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
 
 import pytest
 
-from local_cluster import BINARY, GIB, KIB, MIB, LocalCluster, Volume, wait_until
+from backup_repository import Repository, run_s3_server
+from local_cluster import GIB, KIB, MIB, LocalCluster, Volume, wait_until
 from nbd_client import connect_nbd, verify_bytes, write_bytes
-from programs import get_program_path
 
 MARKER = b"a marker that the guest wrote"
 CURSOR_INTERVAL_SECONDS = 2
-
-
-class Repository:
-    def __init__(self, cluster: LocalCluster, directory: Path, url: str = "") -> None:
-        self.cluster = cluster
-        self.path = directory / "repository"
-        self.password_path = directory / "password"
-        self.password_path.write_text("secret\n")
-        self.options = ["--repository", url or f"file://{self.path}",
-                        "--password-file", str(self.password_path)]
-
-    def run_json(self, *arguments: object) -> Any:
-        return self.cluster.run_json("backup", *arguments, *self.options)
-
-    def get_error(self, *arguments: object) -> str:
-        return self.cluster.run("backup", *arguments, *self.options, expected_exit_code=1).stderr
-
-    def start_command(self, *arguments: str,
-                      timeout_seconds: int = 300) -> subprocess.Popen[bytes]:
-        return subprocess.Popen(
-            [str(BINARY), "backup", *arguments, *self.options, "--config", str(self.cluster.config),
-             "--timeout", str(timeout_seconds)])
-
-    def create_backup(self, name: str) -> Any:
-        self.cluster.run("snapshot", "create", name)
-        return self.run_json("create", name)
-
-    def verify_restore(self, name: str, expected: bytes | bytearray, offset: int = 0) -> Any:
-        target = name.replace("@", "-")
-        result = self.run_json("restore", name, "--to", target, "--iops", 1000)
-        verify_bytes(Volume(self.cluster, target).attach("host1").nbd_uri, expected, offset)
-        return result
 
 
 class FaultyProxy(http.server.ThreadingHTTPServer):
@@ -101,39 +66,16 @@ class ProxyHandler(http.server.BaseHTTPRequestHandler):
 
 
 @pytest.fixture
-def s3_proxy(scratch_directory: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[FaultyProxy]:
+def s3_proxy(scratch_directory: Path) -> Iterator[FaultyProxy]:
     """Runs MinIO with the bucket `bucket` behind a proxy, and sets the AWS_ variables."""
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        port = listener.getsockname()[1]
-    (scratch_directory / "s3" / "bucket").mkdir(parents=True)
-    environment = {"MINIO_UPDATE": "off", "MINIO_BROWSER": "off", "MINIO_ROOT_USER": "test",
-                   "MINIO_ROOT_PASSWORD": "testtest", "HOME": str(scratch_directory)}
-
-    def is_ready() -> bool:
-        connection = http.client.HTTPConnection("127.0.0.1", port)
-        try:
-            connection.request("GET", "/minio/health/cluster")
-            return connection.getresponse().status == 200
-        except OSError:
-            return False
-
-    with subprocess.Popen(
-        [get_program_path("minio"), "server", scratch_directory / "s3",
-         "--address", f"127.0.0.1:{port}"], env=environment,
-    ) as server, FaultyProxy(port) as proxy:
+    with (run_s3_server(scratch_directory) as server, FaultyProxy(server.port) as proxy,
+          pytest.MonkeyPatch.context() as environment):
         threading.Thread(target=proxy.serve_forever).start()
         try:
-            wait_until(is_ready, "MinIO is ready")
-            for name in [name for name in os.environ
-                         if name.startswith("AWS_") or name.lower().endswith("_proxy")]:
-                monkeypatch.delenv(name)
-            monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{proxy.server_port}")
-            monkeypatch.setenv("AWS_ACCESS_KEY_ID", "test")
-            monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "testtest")
+            environment.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{proxy.server_port}")
             yield proxy
         finally:
             proxy.shutdown()
-            server.kill()
 
 
 def test_incremental_backups_restore_alone_in_another_cluster(
@@ -213,7 +155,7 @@ def test_damage_fails_restore_and_leaves_no_attachable_volume(
 
 
 def test_killed_backup_resumes_through_s3_errors_and_paged_listings(
-    volume: Volume, scratch_directory: Path, s3_proxy: FaultyProxy, monkeypatch: pytest.MonkeyPatch
+    volume: Volume, scratch_directory: Path, s3_proxy: FaultyProxy
 ) -> None:
     repository = Repository(volume.cluster, scratch_directory, "s3://bucket/a b&c")
     name = f"{volume.name}@a"
@@ -248,7 +190,7 @@ def test_killed_backup_resumes_through_s3_errors_and_paged_listings(
 
     assert "NoSuchBucket" in Repository(
         volume.cluster, scratch_directory, "s3://missing").get_error("list")
-    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "wrong")
+    os.environ["AWS_SECRET_ACCESS_KEY"] = "wrong"  # run_s3_server() restores the environment.
     assert "SignatureDoesNotMatch" in repository.get_error("list")
 
 
