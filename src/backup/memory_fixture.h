@@ -100,6 +100,8 @@ class MemorySnapshot final : public SnapshotSource {
     }
   }
 
+  // Tests may change the names and times.
+  std::vector<proto::BackupManifest>& get_descriptions() { return descriptions_; }
   const proto::BackupManifest& get_description() const override { return descriptions_[index_]; }
   Result<std::vector<proto::BackupManifest>> list_volume_snapshots() override {
     return descriptions_;

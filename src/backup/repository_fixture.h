@@ -1,5 +1,6 @@
 #pragma once
 
+#include <fmt/chrono.h>
 #include <gmock/gmock.h>
 
 #include <atomic>
@@ -12,6 +13,31 @@ namespace twinblk::backup {
 
 class RepositoryTest : public testing::Test {
  protected:
+  static constexpr std::time_t kDaySeconds = 24 * 3600;
+
+  RepositoryTest() {
+    repository_.get_unix_time = [this] { return now_; };
+  }
+
+  static std::string format_snapshot_time(std::time_t time) {
+    return fmt::format("{:%FT%T}.000Z", fmt::gmtime(time));
+  }
+
+  // Those of the complete backup `name`.
+  std::set<std::string> list_pack_keys(const std::string& name) {
+    std::set<std::string> keys;
+    const BackupEntry entry = *repository_.find_backup(name);
+    const proto::BackupManifest manifest = *repository_.read_manifest(entry);
+    for (const auto& region : manifest.regions()) {
+      const auto index =
+          repository_.read_message<proto::BackupIndex>(entry.make_data_key(region.object_id()));
+      for (const auto& pack : index->packs()) {
+        keys.insert(entry.make_data_key(pack.object_id()));
+      }
+    }
+    return keys;
+  }
+
   void add_snapshot() {
     BlockValues values = history_.empty() ? BlockValues() : history_.back();
     for (int count = 0; count < 12; ++count) {
@@ -69,7 +95,8 @@ class RepositoryTest : public testing::Test {
     ASSERT_TRUE(create_numbered_backup(0).is_ok());
   }
 
-  std::mt19937 random_{1};  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  std::mt19937 random_{1};           // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  std::time_t now_ = 1'799'020'800;  // Monday, 2027-01-04T00:00:00Z.
   std::vector<BlockValues> history_;
   MemoryStore store_;
   Repository repository_{store_, RepositoryKey("secret")};

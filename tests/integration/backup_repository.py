@@ -78,7 +78,8 @@ def run_s3_server(directory: Path) -> Iterator[S3Server]:
             return False
 
     with subprocess.Popen(
-        [get_program_path("minio"), "server", directory / "s3", "--address", f"127.0.0.1:{port}"],
+        [get_program_path("minio"), "server", directory / "s3", "--address", f"127.0.0.1:{port}",
+         "--quiet"],
         env=server_environment, stdout=subprocess.DEVNULL,
     ) as server, mock.patch.dict(os.environ, environment, clear=True):
         try:

@@ -9,7 +9,7 @@ import pytest
 from isolated_cluster import IsolatedCluster
 from local_cluster import MIB, LocalCluster, Volume, run_program, wait_until
 from nbd_client import verify_bytes, write_bytes
-from test_backups import Repository
+from backup_repository import Repository
 
 
 def get_import_error(cluster: LocalCluster, path: Path, name: str = "refused") -> str:
