@@ -1,7 +1,7 @@
 # The installed files and the Debian package. scripts/package builds it.
 set(documentation share/doc/twinblk)
 install(TARGETS twinblk DESTINATION bin)
-install(FILES twinblk@.service twinblk-map@.service twinblk-mappings.service
+install(FILES twinblk@.service twinblk-backup@.service twinblk-map@.service twinblk-mappings.service
   DESTINATION /lib/systemd/system)
 install(FILES 60-twinblk.rules DESTINATION /lib/udev/rules.d)
 install(PROGRAMS release-mappings DESTINATION lib/twinblk)

@@ -62,8 +62,13 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "At the last day's write rate, the cache device wears out in under three years."}
       - alert: TwinblkSlowHandoff
-        expr: increase(twinblk_host_lease_recovery_seconds_sum[15m])
-          / increase(twinblk_host_lease_recovery_seconds_count[15m]) > 5
+        # A restart may bring the count back to its former value, so that only the sum shows the reset.
+        expr: >-
+          increase(twinblk_host_lease_recovery_seconds_sum[15m])
+          / (increase(twinblk_host_lease_recovery_seconds_count[15m]) > 0) > 5
+          unless resets(twinblk_host_lease_recovery_seconds_sum[15m]) > 0
+          or twinblk_host_lease_recovery_seconds_sum / twinblk_host_lease_recovery_seconds_count > 5
+          and resets(twinblk_host_lease_recovery_seconds_sum[15m]) > 0
         labels: {severity: warning}
         annotations: {summary: "Lease handoffs took more than 5 s on average."}
       - alert: TwinblkChecksumErrors
@@ -101,3 +106,13 @@ groups:
         expr: twinblk_certificate_remaining_seconds < 30 * 86400
         labels: {severity: warning}
         annotations: {summary: "A certificate expires within 30 days."}
+      - alert: TwinblkBackupOverdue
+        expr: twinblk_backup_age_seconds > ignoring (volume) group_left 2 * twinblk_backup_interval_seconds
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "The volume has no backup from the last two intervals of its schedule."}
+      - alert: TwinblkBackupFailing
+        expr: twinblk_backup_failed == 1 or twinblk_backup_volumes == 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "A backup schedule cannot back up or prune a volume, or selects none."}

@@ -132,11 +132,19 @@ tests:
       - {series: 'twinblk_host_lease_recovery_seconds_count{instance="bad"}', values: 0x45 1x15}
       - {series: 'twinblk_host_lease_recovery_seconds_sum{instance="good"}', values: 0+1x60}
       - {series: 'twinblk_host_lease_recovery_seconds_count{instance="good"}', values: 0+1x60}
+      - {series: 'twinblk_host_lease_recovery_seconds_sum{instance="restarted"}', values: 0.07x45 0.14x15}
+      - {series: 'twinblk_host_lease_recovery_seconds_count{instance="restarted"}', values: 2x60}
+      - {series: 'twinblk_host_lease_recovery_seconds_sum{instance="grown"}', values: 9x45 8x15}
+      - {series: 'twinblk_host_lease_recovery_seconds_count{instance="grown"}', values: 30x45 31x15}
+      - {series: 'twinblk_host_lease_recovery_seconds_sum{instance="slow restart"}', values: 20x45 16x15}
+      - {series: 'twinblk_host_lease_recovery_seconds_count{instance="slow restart"}', values: 2x60}
     alert_rule_test:
       - alertname: TwinblkSlowHandoff
         eval_time: 50m
         exp_alerts:
           - exp_labels: {instance: bad, severity: warning}
+            exp_annotations: {summary: "Lease handoffs took more than 5 s on average."}
+          - exp_labels: {instance: slow restart, severity: warning}
             exp_annotations: {summary: "Lease handoffs took more than 5 s on average."}
   - interval: 1m
     input_series:
@@ -232,3 +240,33 @@ tests:
         exp_alerts:
           - exp_labels: {instance: bad, severity: warning}
             exp_annotations: {summary: "At the last day's write rate, the cache device wears out in under three years."}
+  - interval: 1m
+    input_series:
+      - {series: 'twinblk_backup_interval_seconds{instance="hourly"}', values: 3600x60}
+      - {series: 'twinblk_backup_interval_seconds{instance="daily"}', values: 86400x60}
+      - {series: 'twinblk_backup_age_seconds{instance="hourly",volume="old"}', values: 7000+60x60}
+      - {series: 'twinblk_backup_age_seconds{instance="hourly",volume="none"}', values: Inf+0x60}
+      - {series: 'twinblk_backup_age_seconds{instance="hourly",volume="good"}', values: 0+60x60}
+      - {series: 'twinblk_backup_age_seconds{instance="daily",volume="old"}', values: 7000+60x60}
+    alert_rule_test:
+      - alertname: TwinblkBackupOverdue
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {instance: hourly, volume: old, severity: warning}
+            exp_annotations: {summary: "The volume has no backup from the last two intervals of its schedule."}
+          - exp_labels: {instance: hourly, volume: none, severity: warning}
+            exp_annotations: {summary: "The volume has no backup from the last two intervals of its schedule."}
+  - interval: 1m
+    input_series:
+      - {series: 'twinblk_backup_failed{instance="good",volume="bad"}', values: 1x60}
+      - {series: 'twinblk_backup_failed{instance="good",volume="good"}', values: 0x40 1x20}
+      - {series: 'twinblk_backup_volumes{instance="good"}', values: 2x60}
+      - {series: 'twinblk_backup_volumes{instance="bad"}', values: 0x60}
+    alert_rule_test:
+      - alertname: TwinblkBackupFailing
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {instance: good, volume: bad, severity: warning}
+            exp_annotations: {summary: "A backup schedule cannot back up or prune a volume, or selects none."}
+          - exp_labels: {instance: bad, severity: warning}
+            exp_annotations: {summary: "A backup schedule cannot back up or prune a volume, or selects none."}

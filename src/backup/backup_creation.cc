@@ -40,9 +40,7 @@ Result<std::vector<StoredBackup>> find_instances(const Repository& repository,
 }
 
 // Reads all of their objects. Returns false if one is missing or damaged.
-Result<bool> has_all_objects(const Repository& repository,
-                             const std::vector<StoredBackup>& backups) {
-  ObjectVerifier verifier(repository, backups.front().entry.group);
+Result<bool> has_all_objects(ObjectVerifier& verifier, const std::vector<StoredBackup>& backups) {
   RETURN_IF_ERROR(verifier.load_records());
   Status status;
   for (auto backup = backups.begin(); backup != backups.end() && status.is_ok(); ++backup) {
@@ -108,6 +106,7 @@ class BackupWriter {
     RETURN_IF_ERROR(verifier_.save_records());
     report_.read_bytes = read_bytes_;
     report_.stored_bytes = stored_bytes_;
+    report_.checked_bytes = verifier_.get_read_bytes();
     return report_;
   }
 
@@ -418,10 +417,13 @@ Result<CreationReport> find_or_write_backup(const Repository& repository, Snapsh
   RETURN_IF_ERROR(instances);
   if (!is_full && !instances->complete.empty()) {
     // An interrupted replacement leaves a damaged lower instance, which only a writer may delete.
-    const Result<bool> is_whole = has_all_objects(repository, instances->complete);
+    ObjectVerifier verifier(repository, instances->complete.front().entry.group);
+    const Result<bool> is_whole = has_all_objects(verifier, instances->complete);
     RETURN_IF_ERROR(is_whole);
     if (*is_whole) {
-      return CreationReport{.manifest = *instances->complete.back().manifest, .was_present = true};
+      return CreationReport{.manifest = *instances->complete.back().manifest,
+                            .was_present = true,
+                            .checked_bytes = verifier.get_read_bytes()};
     }
     is_full = true;
   }

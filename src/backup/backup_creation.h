@@ -28,8 +28,9 @@ struct CreationReport {
   bool was_present = false;
   std::string parent_name;  // Empty for a full backup.
   std::uint64_t read_bytes = 0;
-  std::uint64_t stored_bytes = 0;  // Of the packs that this call wrote.
-  Status collection_error;         // Of the deletions that waited for this backup.
+  std::uint64_t stored_bytes = 0;   // Of the packs that this call wrote.
+  std::uint64_t checked_bytes = 0;  // Of the reused objects that it had to read.
+  Status collection_error;          // Of the deletions that waited for this backup.
 };
 
 // Stores what differs from the nearest snapshot of the volume that has a backup, unless `is_full`.

@@ -81,7 +81,9 @@ Result<std::map<std::string, Status>> ObjectVerifier::find_damaged_objects(
     const std::vector<std::string>& ids, TrustedEvidence trusted_evidence) {
   std::map<std::string, Status> errors;
   const auto read_object = [&](const std::string& id) {
-    Status status = repository_.read_contents(entry_.make_data_key(id)).get_status();
+    const Result<std::string> contents = repository_.read_contents(entry_.make_data_key(id));
+    read_bytes_ += contents.is_ok() ? contents->size() : 0;
+    Status status = contents.get_status();
     if (!status.is_ok() && !is_damage(status)) {
       return status;
     }

@@ -3,6 +3,7 @@
 // Decides which data objects must be read to be trusted. See "Verification records" in
 // docs/reference/formats/backup-repository.md.
 
+#include <atomic>
 #include <map>
 #include <mutex>
 
@@ -33,6 +34,9 @@ class ObjectVerifier {
   // damaged.
   Status verify_backup(const proto::BackupManifest& manifest, TrustedEvidence trusted_evidence);
 
+  // Of the objects that find_damaged_objects() has read and found intact.
+  std::uint64_t get_read_bytes() const { return read_bytes_; }
+
   // These two are thread-safe.
   void record_write(const std::string& id, const std::string& fingerprint);
   void record_read(const std::string& id, bool is_intact);
@@ -52,6 +56,7 @@ class ObjectVerifier {
   const BackupEntry entry_;
   std::vector<std::string> record_keys_;
   Fingerprints listing_;
+  std::atomic<std::uint64_t> read_bytes_ = 0;
   std::mutex mutex_;                       // Guards the next two.
   std::map<std::string, Object> objects_;  // By id.
   bool has_changed_ = false;

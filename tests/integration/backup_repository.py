@@ -5,6 +5,7 @@ import http.client
 import os
 import socket
 import subprocess
+import urllib.request
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -15,9 +16,25 @@ from nbd_client import verify_bytes
 from programs import get_program_path
 
 
+class RunningSchedule(NamedTuple):
+    process: subprocess.Popen[bytes]
+    port: int
+
+    def scrape_metrics(self) -> str:
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(f"http://127.0.0.1:{self.port}/metrics", timeout=120) as response:
+            return str(response.read().decode())
+
+    def is_listening(self) -> bool:
+        assert self.process.poll() is None
+        with socket.socket() as connection:
+            return connection.connect_ex(("127.0.0.1", self.port)) == 0
+
+
 class Repository:
     def __init__(self, cluster: LocalCluster, directory: Path, url: str = "") -> None:
         self.cluster = cluster
+        self.config = cluster.config  # Of start_command().
         self.path = directory / "repository"
         self.password_path = directory / "password"
         self.password_path.write_text("secret\n")
@@ -33,8 +50,25 @@ class Repository:
     def start_command(self, *arguments: str,
                       timeout_seconds: int = 300) -> subprocess.Popen[bytes]:
         return subprocess.Popen(
-            [str(BINARY), "backup", *arguments, *self.options, "--config", str(self.cluster.config),
+            [str(BINARY), "backup", *arguments, *self.options, "--config", str(self.config),
              "--timeout", str(timeout_seconds)])
+
+    @contextlib.contextmanager
+    def run_schedule(self, *arguments: str) -> Iterator[RunningSchedule]:
+        """Kills the process at the end."""
+        port = find_free_port()
+        with self.start_command("schedule", *arguments,
+                                "--metrics-address", f"127.0.0.1:{port}") as process:
+            try:
+                schedule = RunningSchedule(process, port)
+                wait_until(schedule.is_listening, "the schedule serves metrics")
+                yield schedule
+            finally:
+                process.kill()
+
+    def list_complete_names(self, *arguments: str) -> list[str]:
+        return [entry["name"] for entry in self.run_json("list", *arguments)
+                if entry["state"] == "complete"]
 
     def create_backup(self, name: str) -> Any:
         self.cluster.run("snapshot", "create", name)

@@ -59,7 +59,8 @@ Status run_creation(const Invocation& invocation, const Repository& repository,
   value.update(Json{{"was_present", report->was_present},
                     {"parent", make_nullable(report->parent_name)},
                     {"read_bytes", report->read_bytes},
-                    {"stored_bytes", report->stored_bytes}});
+                    {"stored_bytes", report->stored_bytes},
+                    {"checked_bytes", report->checked_bytes}});
   return print_result(invocation, value, format_fields(value));
 }
 

@@ -12,6 +12,7 @@ import termios
 import time
 from pathlib import Path
 
+from backup_repository import Repository
 from local_cluster import BINARY, MIB, REPOSITORY, LocalCluster, Volume, run_program, wait_until
 from metrics_client import get_metrics_urls, get_value, scrape_node
 
@@ -43,9 +44,13 @@ def test_dashboard_queries_are_valid(tmp_path: Path) -> None:
     run_program("promtool", "check", "rules", tmp_path / "rules.yml")
 
 
-def test_cluster_exports_every_metric_in_use(shared_cluster: LocalCluster, volume: Volume) -> None:
+def test_cluster_exports_every_metric_in_use(
+    shared_cluster: LocalCluster, volume: Volume, scratch_directory: Path
+) -> None:
     run_requests(volume)
     texts = [scrape_node(url) for url in get_metrics_urls(shared_cluster).values()]
+    with Repository(shared_cluster, scratch_directory).run_schedule("absent", "--every", "1h") as run:
+        texts.append(run.scrape_metrics())
     for text in texts:
         run_program("promtool", "check", "metrics", input=text)
     # No recovery branch may have run yet.

@@ -48,6 +48,18 @@ def verify_unit(root: Path, directory: Path) -> None:
     assert "\nKillMode=process\n" in drop_in.read_text()
 
 
+def verify_backup_unit(root: Path, directory: Path) -> None:
+    text = (root / "lib/systemd/system/twinblk-backup@.service").read_text()
+    unit = directory / "twinblk-backup@hourly.service"
+    unit.write_text(text.replace("=/usr/bin/", f"={root}/usr/bin/"))
+    assert "twinblk" not in run_program("systemd-analyze", "verify", "--man=no", unit).stderr
+    example = (root / "usr/share/doc/twinblk/examples/backup-hourly.env").read_text()
+    options = example.replace("\\\n", "").split("OPTIONS=")[1].splitlines()[0].split()
+    # The options are valid, since only the password is missing.
+    assert "backup.key" in run_program(root / "usr/bin/twinblk", "backup", "schedule", *options,
+                                       expected_exit_code=1).stderr
+
+
 def verify_mapping_units(root: Path) -> None:
     """reboot_mapped_guest.py runs them."""
     units = root / "lib/systemd/system"
@@ -83,6 +95,7 @@ def test_package_is_complete_and_serves_volumes(root: Path, scratch_directory: P
     assert complete_word(root, "volume", "att") == ["attach"]
     assert complete_word(root, "volume", "attach", "vm1", "--fo") == ["--force"]
     verify_unit(root, scratch_directory)
+    verify_backup_unit(root, scratch_directory)
     verify_mapping_units(root)
     verify_examples(root, scratch_directory)
     assert sorted(os.listdir(root / "usr/share/twinblk/monitoring")) == [
