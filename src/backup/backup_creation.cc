@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <random>
+#include <ranges>
 
 #include "backup/backup_deletion.h"
 #include "backup/group_roster.h"
@@ -18,16 +19,40 @@ namespace {
 
 using Manifest = proto::BackupManifest;
 
+// The complete or the incomplete entries with the name of `entry`. The cost does not depend on the
+// repository's other backups. The roster takes the place of the listing's sentinel.
+Result<std::vector<BackupEntry>> list_named_entries(const Repository& repository,
+                                                    const BackupEntry& entry, bool is_complete) {
+  const EntryFilter filter{.name_id = entry.name_id, .uses_prefix = true};
+  if (!is_complete) {
+    return repository.select_entries(kIncompleteDirectory, filter);
+  }
+  auto entries = repository.select_complete_entries(filter);
+  RETURN_IF_ERROR(entries);
+  const Result<std::set<BackupEntry>> roster = read_roster(repository, entry.group);
+  RETURN_IF_ERROR(roster);
+  for (const BackupEntry& member : *roster) {
+    if (member.name_id == entry.name_id && std::ranges::count(*entries, member) == 0) {
+      const Result<bool> is_omitted = repository.is_complete(member);
+      RETURN_IF_ERROR(is_omitted);
+      if (*is_omitted) {
+        entries->push_back(member);
+      }
+    }
+  }
+  return entries;
+}
+
 // Returns the backups in `directory` that have the name, by instance. Fails if one is of another
 // snapshot.
 Result<std::vector<StoredBackup>> find_instances(const Repository& repository,
                                                  const Manifest& description,
                                                  const char* directory) {
   const bool is_complete = std::string_view(directory) == kCompleteDirectory;
-  const auto entries = is_complete ? repository.list_complete_entries(description.name())
-                                   : repository.list_entries(directory, description.name());
+  const BackupEntry own_entry = repository.make_entry(description);
+  const auto entries = list_named_entries(repository, own_entry, is_complete);
   RETURN_IF_ERROR(entries);
-  const std::string snapshot_part = repository.make_entry(description).get_snapshot_part();
+  const std::string snapshot_part = own_entry.get_snapshot_part();
   for (const BackupEntry& entry : *entries) {
     if (entry.get_snapshot_part() != snapshot_part) {
       return make_error(ErrorCode::kAlreadyExists,
@@ -92,7 +117,7 @@ class BackupWriter {
       RETURN_IF_ERROR(repository_.write_message(entry_.make_key(kDeletedDirectory),
                                                 make_deletion_marker(repository_, entry_)));
     }
-    RETURN_IF_ERROR(update_roster(repository_, entry_.group, {entry_}));
+    RETURN_IF_ERROR(add_to_roster(repository_, entry_));
     RETURN_IF_ERROR(load_inventory());
     if (!report_.manifest.is_full()) {
       RETURN_IF_ERROR(find_parent());
@@ -132,43 +157,42 @@ class BackupWriter {
   Status find_parent() {
     auto snapshots = source_.list_volume_snapshots();
     RETURN_IF_ERROR(snapshots);
-    const auto entries = repository_.list_complete_entries();
+    const auto entries = list_backup_candidates(repository_, entry_.group);
     RETURN_IF_ERROR(entries);
-    std::map<std::string, const BackupEntry*> entries_by_snapshot;
-    for (const BackupEntry& entry : *entries) {
-      if (entry.group == entry_.group) {
-        entries_by_snapshot[entry.get_snapshot_part()] = &entry;
-      }
-    }
     std::ranges::sort(*snapshots, {}, &Manifest::snapshot_time);
     std::reverse(snapshots->begin(),
                  std::ranges::upper_bound(*snapshots, report_.manifest.snapshot_time(), {},
                                           &Manifest::snapshot_time));
     for (const Manifest& snapshot : *snapshots) {
-      const auto entry =
-          entries_by_snapshot.find(repository_.make_entry(snapshot).get_snapshot_part());
-      if (entry == entries_by_snapshot.end() ||
-          snapshot.size_bytes() > report_.manifest.size_bytes()) {
-        continue;
+      const std::string snapshot_part = repository_.make_entry(snapshot).get_snapshot_part();
+      // The highest instance comes first.
+      for (const BackupEntry& entry : std::views::reverse(*entries)) {
+        if (!base_ && entry != entry_ && entry.get_snapshot_part() == snapshot_part &&
+            snapshot.size_bytes() <= report_.manifest.size_bytes()) {
+          RETURN_IF_ERROR(try_parent(snapshot, entry));
+        }
       }
-      const auto parent = repository_.read_manifest(*entry->second);
-      if (is_damage(parent.get_status())) {
-        continue;
-      }
-      RETURN_IF_ERROR(parent);
-      const Result<bool> has_indexes = has_intact_indexes(*parent);
-      RETURN_IF_ERROR(has_indexes);
-      if (!*has_indexes) {
-        continue;
-      }
-      for (const Manifest::Region& region : parent->regions()) {
-        regions_[region.index()].parent_index_id = region.object_id();
-      }
-      base_ = snapshot;
-      parent_ = *parent;
-      report_.parent_name = parent->name();
-      break;
     }
+    return {};
+  }
+
+  // Sets base_ unless the backup is missing or damaged.
+  Status try_parent(const Manifest& snapshot, const BackupEntry& entry) {
+    auto parent = repository_.read_manifest(entry);
+    if (is_damage(parent.get_status())) {
+      return {};
+    }
+    RETURN_IF_ERROR(parent);
+    const Result<bool> has_indexes = has_intact_indexes(*parent);
+    if (!has_indexes.is_ok() || !*has_indexes) {
+      return has_indexes.get_status();
+    }
+    for (const Manifest::Region& region : parent->regions()) {
+      regions_[region.index()].parent_index_id = region.object_id();
+    }
+    base_ = snapshot;
+    parent_ = *std::move(parent);
+    report_.parent_name = parent_.name();
     return {};
   }
 
@@ -351,7 +375,7 @@ class BackupWriter {
     }
     RETURN_IF_ERROR(status);
     // A concurrent update may have lost the entry.
-    return update_roster(repository_, entry_.group, {entry_});
+    return add_to_roster(repository_, entry_);
   }
 
   const Repository& repository_;
@@ -472,9 +496,13 @@ Status confirm_backup(const Repository& repository, const BackupEntry& entry) {
 
 // Release 4020294 confirmed no backup.
 Status confirm_earlier_backups(const Repository& repository) {
-  const auto entries = repository.list_complete_entries();
+  if (repository.shared_listings != nullptr && repository.shared_listings->has_confirmed_backups) {
+    return {};
+  }
+  const auto entries = repository.select_complete_entries({.may_be_stale = true});
   RETURN_IF_ERROR(entries);
-  const auto confirmed_entries = repository.list_entries(kConfirmedDirectory);
+  const auto confirmed_entries =
+      repository.select_entries(kConfirmedDirectory, {.may_be_stale = true});
   RETURN_IF_ERROR(confirmed_entries);
   const std::set<BackupEntry> confirmed(confirmed_entries->begin(), confirmed_entries->end());
   TaskPool pool;
@@ -491,7 +519,11 @@ Status confirm_earlier_backups(const Repository& repository) {
       }));
     }
   }
-  return pool.wait_for_tasks();
+  RETURN_IF_ERROR(pool.wait_for_tasks());
+  if (repository.shared_listings != nullptr) {
+    repository.shared_listings->has_confirmed_backups = true;
+  }
+  return {};
 }
 
 // Whoever left the incomplete entry may have a request for the manifest in flight.

@@ -33,7 +33,7 @@ class Collector {
   Collector(const Repository& repository, const BackupEntry& entry, std::set<BackupEntry> members)
       : repository_(repository), entry_(entry), members_(std::move(members)) {}
 
-  const std::set<BackupEntry>& get_members() const { return members_; }
+  const std::set<BackupEntry>& get_live_entries() const { return live_entries_; }
   bool has_live_objects() const { return !live_ids_.empty(); }
 
   // True if the marker names an index that is kept only for a missing manifest. Without the marker,
@@ -225,7 +225,7 @@ Result<bool> collect_group(const Repository& repository, const BackupEntry& entr
   Result<bool> is_collected = collector.remove_garbage(*contents);
   if (is_collected.is_ok() && *is_collected) {
     RETURN_IF_ERROR(
-        ignore_no_space(update_roster(repository, entry.group, collector.get_members())));
+        ignore_no_space(rewrite_roster(repository, entry.group, collector.get_live_entries())));
     if (!collector.has_live_objects()) {
       RETURN_IF_ERROR(delete_verification_records(repository, entry.group));
     }
@@ -382,7 +382,13 @@ Result<std::vector<std::string>> list_orphaned_indexes(const Repository& reposit
 }
 
 Result<bool> delete_entries(const Repository& repository, const std::vector<BackupEntry>& entries) {
-  Result<std::set<BackupEntry>> members = list_possible_members(repository, entries.front().group);
+  const std::string& group = entries.front().group;
+  Result<std::set<BackupEntry>> members = read_roster(repository, group);
+  if (members.is_ok() && !std::ranges::all_of(entries, [&](const BackupEntry& entry) {
+        return members->contains(entry);
+      })) {
+    members = list_possible_members(repository, group);
+  }
   RETURN_IF_ERROR(members);
   // An earlier release's repository has no sentinel and no roster, so the entries take their place.
   for (const BackupEntry& entry : entries) {

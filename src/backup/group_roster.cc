@@ -12,14 +12,32 @@ Result<bool> has_any_object(const Repository& repository, const BackupEntry& ent
   return repository.has_object(entry.make_key(kCompleteDirectory));
 }
 
+Status add_recently_listed_entries(const Repository& repository, const std::string& group,
+                                   std::set<BackupEntry>& entries) {
+  const auto listed =
+      repository.select_entries(kCompleteDirectory, {.group = group, .may_be_stale = true});
+  RETURN_IF_ERROR(listed);
+  entries.insert(listed->begin(), listed->end());
+  return {};
+}
+
+Status write_roster(const Repository& repository, const std::string& group,
+                    const std::set<BackupEntry>& members) {
+  if (members.empty()) {
+    return repository.store.delete_object(kRosterDirectory + group);
+  }
+  proto::BackupRoster roster;
+  for (const BackupEntry& entry : members) {
+    roster.add_entry_names(entry.make_key(""));
+  }
+  return repository.write_message(kRosterDirectory + group, roster);
+}
+
 }  // namespace
 
 Result<std::vector<BackupEntry>> list_group(const Repository& repository, const char* directory,
                                             const std::string& group) {
-  auto entries = repository.list_entries(directory);
-  RETURN_IF_ERROR(entries);
-  std::erase_if(*entries, [&](const BackupEntry& entry) { return entry.group != group; });
-  return entries;
+  return repository.select_entries(directory, {.group = group});
 }
 
 Result<std::set<BackupEntry>> read_roster(const Repository& repository, const std::string& group) {
@@ -50,16 +68,30 @@ Result<std::set<BackupEntry>> list_possible_members(const Repository& repository
   return members;
 }
 
-Status update_roster(const Repository& repository, const std::string& group,
-                     const std::set<BackupEntry>& known_entries) {
-  const auto listed = list_group(repository, kCompleteDirectory, group);
-  RETURN_IF_ERROR(listed);
+Result<std::vector<BackupEntry>> list_backup_candidates(const Repository& repository,
+                                                        const std::string& group) {
+  Result<std::set<BackupEntry>> members = read_roster(repository, group);
+  RETURN_IF_ERROR(members);
+  RETURN_IF_ERROR(add_recently_listed_entries(repository, group, *members));
+  std::vector entries(members->begin(), members->end());
+  RETURN_IF_ERROR(repository.remove_cancelled_entries(entries, {.group = group}));
+  return entries;
+}
+
+Status add_to_roster(const Repository& repository, const BackupEntry& entry) {
+  std::set<BackupEntry> members{entry};
+  RETURN_IF_ERROR(add_recently_listed_entries(repository, entry.group, members));
+  const Result<std::set<BackupEntry>> stored = read_roster(repository, entry.group);
+  RETURN_IF_ERROR(stored);
+  members.insert(stored->begin(), stored->end());
+  return members == *stored ? Status() : write_roster(repository, entry.group, members);
+}
+
+Status rewrite_roster(const Repository& repository, const std::string& group,
+                      std::set<BackupEntry> members) {
   const Result<std::set<BackupEntry>> stored = read_roster(repository, group);
   RETURN_IF_ERROR(stored);
-  std::set<BackupEntry> candidates = known_entries;
-  candidates.insert(stored->begin(), stored->end());
-  std::set<BackupEntry> members(listed->begin(), listed->end());
-  for (const BackupEntry& entry : candidates) {
+  for (const BackupEntry& entry : *stored) {
     const Result<bool> exists =
         members.contains(entry) ? Result<bool>(true) : has_any_object(repository, entry);
     RETURN_IF_ERROR(exists);
@@ -67,17 +99,7 @@ Status update_roster(const Repository& repository, const std::string& group,
       members.insert(entry);
     }
   }
-  if (members == *stored) {
-    return {};
-  }
-  if (members.empty()) {
-    return repository.store.delete_object(kRosterDirectory + group);
-  }
-  proto::BackupRoster roster;
-  for (const BackupEntry& entry : members) {
-    roster.add_entry_names(entry.make_key(""));
-  }
-  return repository.write_message(kRosterDirectory + group, roster);
+  return members == *stored ? Status() : write_roster(repository, group, members);
 }
 
 }  // namespace twinblk::backup

@@ -20,8 +20,15 @@ Result<std::set<BackupEntry>> read_roster(const Repository& repository, const st
 Result<std::set<BackupEntry>> list_possible_members(const Repository& repository,
                                                     const std::string& group);
 
-// Makes the roster name the group's backups that exist, including `known_entries`, or removes it.
-Status update_roster(const Repository& repository, const std::string& group,
-                     const std::set<BackupEntry>& known_entries);
+// The roster and a recent listing, without cancelled backups. Some may be incomplete or deleted,
+// and one may be missing, so no collection relies on it.
+Result<std::vector<BackupEntry>> list_backup_candidates(const Repository& repository,
+                                                        const std::string& group);
+
+// It also adds the group's recently listed backups, which a concurrent update may have lost.
+Status add_to_roster(const Repository& repository, const BackupEntry& entry);
+// Makes the roster name `members` and those of its other backups that exist, or removes it.
+Status rewrite_roster(const Repository& repository, const std::string& group,
+                      std::set<BackupEntry> members);
 
 }  // namespace twinblk::backup

@@ -46,6 +46,7 @@ class MemoryStore final : public ObjectStore {
   Result<std::vector<std::string>> list_objects(const std::string& directory) override {
     RETURN_IF_ERROR(before_request());
     const std::lock_guard lock(mutex_);
+    ++listing_counts[directory];
     std::vector<std::string> names;
     for (const auto& [key, contents] : objects) {
       if (key.starts_with(directory)) {
@@ -68,7 +69,8 @@ class MemoryStore final : public ObjectStore {
 
   std::map<std::string, std::string> objects;
   std::set<std::string> read_keys;
-  bool hides_changes = false;  // Fingerprints are constant, as under bit rot.
+  std::map<std::string, int> listing_counts;  // By prefix.
+  bool hides_changes = false;                 // Fingerprints are constant, as under bit rot.
   bool is_full = false;
   std::function<Status()> before_request = [] { return Status(); };
 

@@ -12,6 +12,7 @@ namespace {
 // A listing of kCompleteDirectory that lacks this object is incomplete.
 constexpr const char* kSentinelName = "sentinel";
 constexpr int kMaxListingCount = 6;
+constexpr Duration kMaxStaleListingAge = std::chrono::minutes(10);
 
 Result<std::vector<std::string>> list_directory(const Repository& repository,
                                                 const std::string& directory) {
@@ -35,6 +36,39 @@ Result<std::vector<std::string>> list_directory(const Repository& repository,
     }
     std::this_thread::sleep_for(backoff.take_delay());
   }
+}
+
+Status add_listed_entries(const Repository& repository, const std::string& directory,
+                          const EntryFilter& filter, std::set<BackupEntry>& entries) {
+  const std::string prefix = filter.uses_prefix ? filter.name_id : "";
+  const auto list_names = [&]() -> Result<SharedListings::Names> {
+    auto names = list_directory(repository, directory + prefix);
+    RETURN_IF_ERROR(names);
+    return std::make_shared<const std::vector<std::string>>(*std::move(names));
+  };
+  const auto names =
+      repository.shared_listings == nullptr || filter.uses_prefix
+          ? list_names()
+          : repository.shared_listings->get_listing(
+                directory, filter.may_be_stale ? kMaxStaleListingAge : Duration::zero(),
+                list_names);
+  RETURN_IF_ERROR(names);
+  for (const std::string& name : **names) {
+    // This search spares most names the parsing.
+    if (name.find(filter.group) == std::string::npos) {
+      continue;
+    }
+    if (const auto entry = BackupEntry::parse_name(prefix + name);
+        entry && entry->name_id.starts_with(filter.name_id) &&
+        entry->group.starts_with(filter.group)) {
+      entries.insert(*entry);
+    }
+  }
+  return {};
+}
+
+EntryFilter make_name_filter(const RepositoryKey& key, std::string_view name) {
+  return {.name_id = name.empty() ? "" : key.compute_id(fmt::format("name {}", name))};
 }
 
 Status create_sentinel(const Repository& repository) {
@@ -104,41 +138,46 @@ BackupEntry Repository::make_entry(const proto::BackupManifest& manifest) const 
 
 Result<std::vector<BackupEntry>> Repository::list_entries(const char* directory,
                                                           std::string_view name) const {
-  auto object_names = list_directory(*this, directory);
-  RETURN_IF_ERROR(object_names);
-  if (std::string_view(directory) == kCompleteDirectory) {
-    const auto confirmed_names = store.list_objects(kConfirmedDirectory);
-    RETURN_IF_ERROR(confirmed_names);
-    std::set<std::string> names(object_names->begin(), object_names->end());
-    names.insert(confirmed_names->begin(), confirmed_names->end());
-    object_names->assign(names.begin(), names.end());
-  }
-  const std::string prefix = name.empty() ? "" : key.compute_id(fmt::format("name {}", name));
-  std::vector<BackupEntry> entries;
-  for (const std::string& object_name : *object_names) {
-    if (const auto entry = BackupEntry::parse_name(object_name);
-        entry && object_name.starts_with(prefix)) {
-      entries.push_back(*entry);
-    }
-  }
-  return entries;
+  return select_entries(directory, make_name_filter(key, name));
 }
 
 Result<std::vector<BackupEntry>> Repository::list_complete_entries(std::string_view name) const {
-  auto entries = list_entries(kCompleteDirectory, name);
+  return select_complete_entries(make_name_filter(key, name));
+}
+
+Result<std::vector<BackupEntry>> Repository::select_entries(const char* directory,
+                                                            const EntryFilter& filter) const {
+  std::set<BackupEntry> entries;
+  RETURN_IF_ERROR(add_listed_entries(*this, directory, filter, entries));
+  if (std::string_view(directory) == kCompleteDirectory) {
+    RETURN_IF_ERROR(add_listed_entries(*this, kConfirmedDirectory, filter, entries));
+  }
+  return std::vector(entries.begin(), entries.end());
+}
+
+Result<std::vector<BackupEntry>> Repository::select_complete_entries(
+    const EntryFilter& filter) const {
+  auto entries = select_entries(kCompleteDirectory, filter);
   RETURN_IF_ERROR(entries);
-  const auto cancelled_entries = list_entries(kCancelledDirectory, name);
+  RETURN_IF_ERROR(remove_cancelled_entries(*entries, filter));
+  return entries;
+}
+
+Status Repository::remove_cancelled_entries(std::vector<BackupEntry>& entries,
+                                            EntryFilter filter) const {
+  filter.may_be_stale = false;
+  const auto cancelled_entries = select_entries(kCancelledDirectory, filter);
   RETURN_IF_ERROR(cancelled_entries);
   for (const BackupEntry& cancelled : *cancelled_entries) {
-    if (std::ranges::count(*entries, cancelled) > 0) {
+    if (std::ranges::count(entries, cancelled) > 0) {
       const Result<bool> is_authentic = is_cancelled(cancelled);
       RETURN_IF_ERROR(is_authentic);
       if (*is_authentic) {
-        std::erase(*entries, cancelled);
+        std::erase(entries, cancelled);
       }
     }
   }
-  return entries;
+  return {};
 }
 
 Result<std::vector<StoredBackup>> Repository::read_backups(

@@ -10,6 +10,7 @@
 
 #include "backup/region_index.h"
 #include "backup/repository_key.h"
+#include "backup/shared_listings.h"
 #include "backup/store/object_store.h"
 #include "base/schedule.h"
 
@@ -62,6 +63,16 @@ struct StoredBackup {
   std::uint64_t get_instance() const { return manifest.is_ok() ? manifest->instance() : 0; }
 };
 
+// An empty field selects all.
+struct EntryFilter {
+  std::string name_id;
+  std::string group;
+  // The store lists only `name_id`. No sentinel then shows that the listing is complete.
+  bool uses_prefix = false;
+  // The result may be minutes old.
+  bool may_be_stale = false;
+};
+
 // Thread-safe. The store outlives it.
 class Repository {
  public:
@@ -80,6 +91,12 @@ class Repository {
                                                 std::string_view name = "") const;
   // Omits the manifests that a creation wrote after its deletion.
   Result<std::vector<BackupEntry>> list_complete_entries(std::string_view name = "") const;
+  // The same with a filter.
+  Result<std::vector<BackupEntry>> select_entries(const char* directory,
+                                                  const EntryFilter& filter) const;
+  Result<std::vector<BackupEntry>> select_complete_entries(const EntryFilter& filter) const;
+  // Removes the manifests that a creation wrote after its deletion.
+  Status remove_cancelled_entries(std::vector<BackupEntry>& entries, EntryFilter filter) const;
   // Omits the entries that no longer exist. The result is sorted by instance.
   Result<std::vector<StoredBackup>> read_backups(const char* directory,
                                                  const std::vector<BackupEntry>& entries) const;
@@ -116,6 +133,7 @@ class Repository {
 
   ObjectStore& store;
   RepositoryKey key;
+  std::shared_ptr<SharedListings> shared_listings;  // May be null.
   std::function<std::time_t()> get_unix_time = [] { return std::time(nullptr); };
 };
 

@@ -8,9 +8,13 @@
 #include "backup/backup_deletion.h"
 #include "backup/backup_reading.h"
 #include "backup/object_verifier.h"
+#include "backup/task_pool.h"
 
 namespace twinblk::backup {
 namespace {
+
+// They share the listings of their collections. Each may hold 128 MiB of packs.
+constexpr std::size_t kMaxConcurrentVolumeCount = 8;
 
 struct RetentionRule {
   const char* name;
@@ -143,22 +147,29 @@ Result<std::vector<PruneReport>> prune_backups(const Repository& repository,
            std::ranges::count(*incomplete_entries, entry) > 0});
     }
   }
-  std::vector<PruneReport> reports;
-  for (const auto& [volume_id, backups] : backups_by_volume) {
+  const auto prune_volume = [&](const std::vector<DatedBackup>& backups) -> Result<PruneReport> {
     Result<PruneReport> report = prune_group(repository, backups, policy, is_dry_run);
     const BackupEntry& entry = backups.front().entry;
     if (report.is_ok() && !is_dry_run &&
         std::ranges::count(*markers, entry.group, &BackupEntry::group) > 0) {
       const Result<bool> is_collected = collect_garbage(repository, entry);
-      report->is_space_freed = is_collected.is_ok() && *is_collected;
-      report = is_collected.is_ok() ? report : is_collected.get_status();
+      RETURN_IF_ERROR(is_collected);
+      report->is_space_freed = *is_collected;
     }
-    if (is_damage(report.get_status())) {
-      report = PruneReport{.damage = report.get_status()};
-    }
-    RETURN_IF_ERROR(report);
-    reports.push_back(*std::move(report));
+    return report;
+  };
+  std::vector<PruneReport> reports(backups_by_volume.size());
+  auto next_report = reports.begin();
+  TaskPool pool(kMaxConcurrentVolumeCount);
+  for (const auto& volume : backups_by_volume) {
+    RETURN_IF_ERROR(
+        pool.submit_task([&, &backups = volume.second, &report = *next_report++]() -> Status {
+          const Result<PruneReport> result = prune_volume(backups);
+          report = result.is_ok() ? *result : PruneReport{.damage = result.get_status()};
+          return is_damage(result.get_status()) ? Status() : result.get_status();
+        }));
   }
+  RETURN_IF_ERROR(pool.wait_for_tasks());
   return reports;
 }
 

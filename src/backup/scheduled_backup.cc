@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "backup/backup_deletion.h"
+#include "backup/group_roster.h"
 
 namespace twinblk::backup {
 namespace {
@@ -57,12 +58,10 @@ class ScheduledRun {
  private:
   // A backup has the time of its name, so that the retention depends on this machine's clock alone.
   Result<std::vector<DatedBackup>> read_backups(const char* directory) const {
-    auto entries = std::string_view(directory) == kCompleteDirectory
-                       ? repository_.list_complete_entries()
-                       : repository_.list_entries(directory);
+    const auto entries = std::string_view(directory) == kCompleteDirectory
+                             ? list_backup_candidates(repository_, group_entry_.group)
+                             : list_group(repository_, directory, group_entry_.group);
     RETURN_IF_ERROR(entries);
-    std::erase_if(*entries,
-                  [this](const BackupEntry& entry) { return entry.group != group_entry_.group; });
     const auto stored_backups = repository_.read_backups(directory, *entries);
     RETURN_IF_ERROR(stored_backups);
     std::vector<DatedBackup> backups;

@@ -21,6 +21,8 @@ class ScheduledBackupTest : public RepositoryTest, public ScheduledVolume {
     std::time_t time;
   };
 
+  ScheduledBackupTest() { repository_.shared_listings = std::make_shared<SharedListings>(); }
+
   std::uint64_t get_id() const override { return 0; }
 
   Result<std::vector<std::string>> list_snapshot_names() override {
@@ -120,6 +122,31 @@ TEST_F(ScheduledBackupTest, EachIntervalGetsOneIncrementalBackupAndOthersAreUnto
   EXPECT_EQ(run_for(10), 0);
 }
 
+TEST_F(ScheduledBackupTest, OnlyTheCollectionListsAllBackups) {
+  run_for(kHourSeconds);
+  store_.listing_counts.clear();
+  EXPECT_EQ(run_for(kHourSeconds), 1);
+  EXPECT_EQ(store_.listing_counts[kCompleteDirectory], 0);
+  EXPECT_EQ(run_for(kHourSeconds), 1);
+  EXPECT_EQ(report_.pruned_count, 1);
+  EXPECT_EQ(store_.listing_counts[kCompleteDirectory], 2);
+}
+
+TEST_F(ScheduledBackupTest, CollectionKeepsABackupThatNeitherTheRosterNorAStaleListingHas) {
+  schedule_.retention.last_count = 1;
+  run_for(kHourSeconds);
+  const std::string roster_key = kRosterDirectory + store_.list_objects(kRosterDirectory)->at(0);
+  const std::string roster = store_.objects[roster_key];
+  add_snapshot();
+  MemorySnapshot snapshot(history_, 1);
+  ASSERT_TRUE(create_backup({store_, repository_.key}, snapshot, /*is_full=*/true, ignore_progress)
+                  .is_ok());
+  store_.objects[roster_key] = roster;
+  run_for(kHourSeconds);
+  EXPECT_EQ(report_.pruned_count, 1);
+  EXPECT_THAT(check_complete_backups(), testing::Contains("vm@1"));
+}
+
 TEST_F(ScheduledBackupTest, ClockThatWasAheadStopsNothingAndPrunesNoMore) {
   run_for(2 * kHourSeconds);
   now_ += 3 * kHourSeconds;
@@ -215,21 +242,23 @@ TEST_F(ScheduledBackupTest, SecondProcessAtAnyRequestLeavesTheNewestBackup) {
     bool was_interrupted = true;
     for (int index = 0; was_interrupted; ++index) {
       std::tie(store_.objects, snapshots_, history_, now_) = start_state;
-      std::set<std::string> names;
+      std::string newest_name;
       was_interrupted = run_interrupted(
           index, [&] { std::ignore = run_schedule(); },
           [&] {
             now_ += delay_seconds;
+            Repository other_repository = repository_;
+            other_repository.shared_listings = std::make_shared<SharedListings>();
             ScheduleTimer timer;
             ScheduledRunReport report;
-            EXPECT_EQ(
-                run_scheduled_backup(repository_, *this, schedule_, timer, report).get_message(),
-                "ok")
+            EXPECT_EQ(run_scheduled_backup(other_repository, *this, schedule_, timer, report)
+                          .get_message(),
+                      "ok")
                 << index;
-            names = check_complete_backups();
+            newest_name = list_backups(other_repository, "")->back().manifest.name();
             return Status();
           });
-      ASSERT_TRUE(!was_interrupted || check_complete_backups().contains(*names.rbegin())) << index;
+      ASSERT_TRUE(!was_interrupted || check_complete_backups().contains(newest_name)) << index;
     }
   }
 }

@@ -2,16 +2,13 @@
 
 namespace twinblk::backup {
 
-// With packs of 4 MiB, this reaches 1 GB/s while a pack takes up to 67 ms.
-constexpr std::size_t kMaxThreadCount = 16;
-
 Status TaskPool::submit_task(std::function<Status()> task) {
   std::unique_lock lock(mutex_);
   progress_.wait(lock, [&] { return !next_task_ || !error_.is_ok(); });
   RETURN_IF_ERROR(error_);
   next_task_ = std::move(task);
   incomplete_indexes_.insert(submitted_count_++);
-  if (threads_.size() < std::min(incomplete_indexes_.size(), kMaxThreadCount)) {
+  if (threads_.size() < std::min(incomplete_indexes_.size(), max_thread_count_)) {
     threads_.emplace_back(std::bind_front(&TaskPool::run_tasks, this));
   }
   submission_.notify_one();

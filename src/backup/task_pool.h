@@ -16,6 +16,9 @@ namespace twinblk::backup {
 // for the running ones, so declare it after what they use.
 class TaskPool {
  public:
+  // With packs of 4 MiB, the default reaches 1 GB/s while a pack takes up to 67 ms.
+  explicit TaskPool(std::size_t max_thread_count = 16) : max_thread_count_(max_thread_count) {}
+
   // Waits for a free thread. After a task has failed, it returns that error instead.
   Status submit_task(std::function<Status()> task);
   Status wait_for_tasks();
@@ -25,6 +28,7 @@ class TaskPool {
  private:
   void run_tasks(const std::stop_token& stop_token);
 
+  const std::size_t max_thread_count_;
   std::mutex mutex_;
   std::condition_variable_any submission_;
   std::condition_variable progress_;

@@ -148,6 +148,14 @@ TEST_F(UnreliableStoreTest, BackupThatEveryListingOmitsKeepsItsDataAndIsVerified
   EXPECT_THAT(check_complete_backups(), ElementsAre("vm@1"));
 }
 
+TEST_F(UnreliableStoreTest, CreationFindsABackupThatEveryListingOmits) {
+  server_.is_omitted = [](const std::string& key) {
+    return key.starts_with(kConfirmedDirectory) || key.starts_with(kCompleteDirectory);
+  };
+  EXPECT_TRUE(create_on_server(0)->was_present);
+  EXPECT_EQ(create_on_server(1)->parent_name, "vm@0");
+}
+
 TEST_F(UnreliableStoreTest, DeletionWithoutARosterFailsAfterAnEmptyListing) {
   ASSERT_TRUE(create_numbered_backup(1).is_ok());
   // An earlier release writes neither.

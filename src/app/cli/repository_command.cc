@@ -72,9 +72,10 @@ Status run_with_repository(RepositoryOptions& options, const RepositoryAction& a
   if (may_create && !options.accepts_empty_directory) {
     RETURN_IF_ERROR(check_share_presence(invocation, **store));
   }
-  const auto repository =
+  auto repository =
       backup::Repository::open_repository(**store, *password, may_create, options.is_creation);
   RETURN_IF_ERROR(repository);
+  repository->shared_listings = std::make_shared<backup::SharedListings>();
   if (options.is_creation) {
     const auto session = open_transfer_session(invocation);
     RETURN_IF_ERROR(session);

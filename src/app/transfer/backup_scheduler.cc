@@ -120,8 +120,9 @@ Status BackupScheduler::run_volume(const std::string& name, std::uint64_t id, Sc
   const auto session = options_.open_session(deadline);
   RETURN_IF_ERROR(session);
   const auto volume = open_scheduled_volume(**session, name, id, options_.host);
-  return run_scheduled_backup({**store, repository_.key}, *volume, options_.schedule, timer,
-                              report);
+  backup::Repository repository(**store, repository_.key);
+  repository.shared_listings = repository_.shared_listings;
+  return run_scheduled_backup(repository, *volume, options_.schedule, timer, report);
 }
 
 void BackupScheduler::record_result(VolumeState& state, VolumeRunResult result,

@@ -259,7 +259,7 @@ Status TransferClient::write_extents(const std::vector<backup::DataExtent>& exte
     Buffer payload = Buffer::allocate(total_bytes);
     std::byte* output = payload.get_mutable_bytes().data();
     for (const backup::DataExtent& part : batch) {
-      output = std::ranges::copy(std::as_bytes(std::span(part.data)), output).out;
+      output = std::copy_n(std::as_bytes(std::span(part.data)).data(), part.data.size(), output);
     }
     RETURN_IF_ERROR(call_host(std::move(request), payload));
   }

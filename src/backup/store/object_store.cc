@@ -60,8 +60,8 @@ class DirectoryStore final : public ObjectStore {
     return run_in_root([&] { return delete_file(key); });
   }
 
-  Result<std::vector<std::string>> list_objects(const std::string& directory) override {
-    return run_in_root([&] { return list_files(directory); });
+  Result<std::vector<std::string>> list_objects(const std::string& prefix) override {
+    return run_in_root([&] { return list_files(prefix); });
   }
 
   Result<Fingerprints> list_fingerprints(const std::string& directory) override {
@@ -170,12 +170,16 @@ class DirectoryStore final : public ObjectStore {
     return errno == ENOENT ? Status() : make_file_error("delete", path.native());
   }
 
-  Result<std::vector<std::string>> list_files(const std::string& directory) const {
+  Result<std::vector<std::string>> list_files(const std::string& prefix) const {
+    const std::string directory = prefix.substr(0, prefix.rfind('/') + 1);
+    const std::string name_prefix = prefix.substr(directory.size());
     std::vector<std::string> names;
     std::error_code error;
     for (fs::directory_iterator entry(root_ / directory, error), end; entry != end;
          entry.increment(error)) {
-      names.push_back(entry->path().filename());
+      if (const std::string name = entry->path().filename(); name.starts_with(name_prefix)) {
+        names.push_back(name.substr(name_prefix.size()));
+      }
     }
     if (error && error != std::errc::no_such_file_or_directory) {
       return make_file_error("list", (root_ / directory).native(), error.value());

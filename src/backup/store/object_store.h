@@ -34,10 +34,10 @@ class ObjectStore {
                                            ExistingFile existing_object) = 0;
   // Succeeds if it does not exist.
   virtual Status delete_object(const std::string& key) = 0;
-  // `directory` ends with a slash. The results omit it, and have either the name or the objects of
-  // each subdirectory. An overloaded server may omit objects, so only read_object() shows that one
-  // does not exist.
-  virtual Result<std::vector<std::string>> list_objects(const std::string& directory) = 0;
+  // `prefix` is a directory with its slash, and optionally the start of names. The results omit it,
+  // and have either the name or the objects of each subdirectory. An overloaded server may omit
+  // objects, so only read_object() shows that one does not exist.
+  virtual Result<std::vector<std::string>> list_objects(const std::string& prefix) = 0;
   // As list_objects(), for a directory without subdirectories.
   virtual Result<Fingerprints> list_fingerprints(const std::string& directory) = 0;
   // How many writes were sent without a definite answer. Each may take effect at any later time,

@@ -105,8 +105,8 @@ class S3Store final : public ObjectStore {
     return status.get_code() == ErrorCode::kNotFound ? Status() : status;
   }
 
-  Result<std::vector<std::string>> list_objects(const std::string& directory) override {
-    const Result<Fingerprints> fingerprints = list_fingerprints(directory);
+  Result<std::vector<std::string>> list_objects(const std::string& prefix) override {
+    const Result<Fingerprints> fingerprints = list_fingerprints(prefix);
     RETURN_IF_ERROR(fingerprints);
     const auto names = std::views::keys(*fingerprints);
     return std::vector<std::string>(names.begin(), names.end());
