@@ -20,7 +20,8 @@ Status visit_packs(const Repository& repository, const Manifest& manifest,
   const BackupEntry entry = repository.make_entry(manifest);
   for (const Manifest::Region& region : manifest.regions()) {
     const std::string key = entry.make_data_key(region.object_id());
-    const auto index = repository.read_message<proto::BackupIndex>(key);
+    const auto index =
+        repository.read_message<proto::BackupIndex>(key, &ObjectStore::read_data_object);
     RETURN_IF_ERROR(index);
     const std::uint64_t start = region.index() * kRegionBytes;
     for (const Pack& pack : index->packs()) {
@@ -38,7 +39,7 @@ Status visit_packs(const Repository& repository, const Manifest& manifest,
 Result<std::string> read_pack(const Repository& repository, const BackupEntry& entry,
                               const Pack& pack) {
   const std::string key = entry.make_data_key(pack.object_id());
-  Result<std::string> data = repository.read_contents(key);
+  Result<std::string> data = repository.read_contents(key, &ObjectStore::read_data_object);
   if (data.is_ok() && data->size() != pack.size_bytes()) {
     return make_damage_error(key, fmt::format("lacks size_bytes={}", pack.size_bytes()));
   }

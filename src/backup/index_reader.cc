@@ -10,10 +10,13 @@ Result<proto::BackupIndex> IndexReader::read_next_index() {
     while (indexes_.size() < kMaxBatchIndexCount && read_count_ < manifest_.regions_size()) {
       Result<proto::BackupIndex>& index = indexes_.emplace_back(proto::BackupIndex());
       const std::string key = entry_.make_data_key(manifest_.regions(read_count_++).object_id());
-      RETURN_IF_ERROR(pool_.submit_task([this, key, &index] {
-        index = repository_.read_message<proto::BackupIndex>(key);
+      const auto read_index = [this, key, &index] {
+        index = repository_.read_message<proto::BackupIndex>(key, &ObjectStore::read_data_object);
         return Status();
-      }));
+      };
+      // This thread already has a connection to the server.
+      RETURN_IF_ERROR(read_count_ == manifest_.regions_size() ? read_index()
+                                                              : pool_.submit_task(read_index));
     }
     RETURN_IF_ERROR(pool_.wait_for_tasks());
   }

@@ -81,7 +81,8 @@ Result<std::map<std::string, Status>> ObjectVerifier::find_damaged_objects(
     const std::vector<std::string>& ids, TrustedEvidence trusted_evidence) {
   std::map<std::string, Status> errors;
   const auto read_object = [&](const std::string& id) {
-    const Result<std::string> contents = repository_.read_contents(entry_.make_data_key(id));
+    const Result<std::string> contents =
+        repository_.read_contents(entry_.make_data_key(id), &ObjectStore::read_data_object);
     read_bytes_ += contents.is_ok() ? contents->size() : 0;
     Status status = contents.get_status();
     if (!status.is_ok() && !is_damage(status)) {

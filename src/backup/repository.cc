@@ -280,8 +280,9 @@ Result<proto::BackupManifest> Repository::read_manifest(const BackupEntry& entry
                     entry.make_key(directory));
 }
 
-Result<std::string> Repository::read_contents(const std::string& object_key) const {
-  Result<std::string> encoded = store.read_object(object_key);
+Result<std::string> Repository::read_contents(const std::string& object_key,
+                                              ReadMethod read) const {
+  Result<std::string> encoded = (store.*read)(object_key);
   if (encoded.get_status().get_code() == ErrorCode::kNotFound) {
     return make_error(ErrorCode::kNotFound, "{}", make_damage_error(object_key, "is missing"));
   }

@@ -76,6 +76,8 @@ struct EntryFilter {
 // Thread-safe. The store outlives it.
 class Repository {
  public:
+  using ReadMethod = Result<std::string> (ObjectStore::*)(const std::string&);
+
   Repository(ObjectStore& object_store, RepositoryKey repository_key)
       : store(object_store), key(std::move(repository_key)) {}
 
@@ -117,10 +119,12 @@ class Repository {
                                               const char* directory = kCompleteDirectory) const;
 
   // Fails with kNotFound or kCorruption, and names the object.
-  Result<std::string> read_contents(const std::string& object_key) const;
+  Result<std::string> read_contents(const std::string& object_key,
+                                    ReadMethod read = &ObjectStore::read_object) const;
   template <typename Message>
-  Result<Message> read_message(const std::string& object_key) const {
-    const Result<std::string> contents = read_contents(object_key);
+  Result<Message> read_message(const std::string& object_key,
+                               ReadMethod read = &ObjectStore::read_object) const {
+    const Result<std::string> contents = read_contents(object_key, read);
     RETURN_IF_ERROR(contents);
     Message message;
     if (!message.ParseFromString(*contents) || !is_valid_message(message)) {

@@ -28,6 +28,9 @@ class ObjectStore {
 
   // Fails with kNotFound if it does not exist.
   virtual Result<std::string> read_object(const std::string& key) = 0;
+  // It also fails, with kCorruption, if the server keeps failing for this object while it returns
+  // others. A partial outage looks the same, so no deletion may rely on that error.
+  virtual Result<std::string> read_data_object(const std::string& key) { return read_object(key); }
   // Returns its fingerprint. Fails with kAlreadyExists if it exists and is to be kept, and with
   // kNoSpace if the store is full.
   virtual Result<std::string> write_object(const std::string& key, std::string_view contents,

@@ -9,6 +9,7 @@
 #include <ranges>
 #include <thread>
 
+#include "backup/repository_key.h"
 #include "backup/store/object_store.h"
 #include "backup/store/s3_credentials.h"
 #include "base/backoff.h"
@@ -20,6 +21,8 @@ namespace {
 // After this many attempts, a request to a server that has never answered fails, since the address
 // is probably wrong. Any other is reported, and repeated until the deadline.
 constexpr int kSilentAttemptCount = 10;
+// MinIO answers for an object with bit rot as it does under overload.
+constexpr int kMaxIsolatedFailureCount = 6;
 constexpr int kMaxRedirectCount = 10;
 
 // Empty if OpenSSL does not provide the algorithm.
@@ -79,6 +82,22 @@ class S3Store final : public ObjectStore {
 
   Result<std::string> read_object(const std::string& key) override {
     Result<HttpResponse> response = send_request(make_request("GET", key));
+    RETURN_IF_ERROR(response);
+    return std::move(response->body);
+  }
+
+  Result<std::string> read_data_object(const std::string& key) override {
+    int attempt_count = 0;
+    int isolated_count = 0;
+    const auto is_unreadable = [&] {
+      isolated_count = ++attempt_count > 1 && is_config_readable() ? isolated_count + 1 : 0;
+      return isolated_count == kMaxIsolatedFailureCount;
+    };
+    Result<HttpResponse> response = send_request(make_request("GET", key), is_unreadable);
+    if (isolated_count == kMaxIsolatedFailureCount) {
+      return make_damage_error(
+          key, fmt::format("cannot be read, although others can: {}", response.get_status()));
+    }
     RETURN_IF_ERROR(response);
     return std::move(response->body);
   }
@@ -189,7 +208,13 @@ class S3Store final : public ObjectStore {
     }
   }
 
-  Result<HttpResponse> send_request(HttpRequest request) {
+  bool is_config_readable() {
+    return send_request(make_request("GET", "config"), [] { return true; }).is_ok();
+  }
+
+  // `should_stop` is called after each transient failure except a timeout.
+  Result<HttpResponse> send_request(
+      HttpRequest request, const std::function<bool()>& should_stop = [] { return false; }) {
     request.headers.push_back("x-amz-content-sha256: " +
                               absl::BytesToHexString(compute_digest(EVP_sha256(), request.body)));
     Backoff backoff(options_.max_retry_delay / 128, options_.max_retry_delay);
@@ -210,7 +235,7 @@ class S3Store final : public ObjectStore {
       const Duration delay =
           std::max(backoff.take_delay(), response.is_ok() ? response->retry_delay : Duration());
       if (!is_transient || (attempt_count >= kSilentAttemptCount && !has_answered_) ||
-          delay >= deadline_.get_remaining_time()) {
+          delay >= deadline_.get_remaining_time() || (!is_timeout && should_stop())) {
         return status;
       }
       if (attempt_count == kSilentAttemptCount) {

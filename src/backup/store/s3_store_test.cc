@@ -90,6 +90,18 @@ TEST_F(S3StoreTest, RequestOutlastsAnOutageOfAServerThatHasAnswered) {
   EXPECT_TRUE(store_->read_object("key").is_ok());
 }
 
+TEST_F(S3StoreTest, DataObjectIsDamagedOnlyIfItAloneKeepsFailing) {
+  // From the second failure on, a request for `config` follows each.
+  start_server([](std::size_t index) {
+    const bool is_outage = index < 30;
+    return Response{is_outage || (index > 32 && (index == 33 || index % 2 == 0)) ? 503 : 200};
+  });
+  EXPECT_TRUE(store_->read_data_object("key").is_ok());
+  EXPECT_TRUE(store_->read_data_object("key").is_ok());
+  EXPECT_EQ(store_->read_data_object("key").get_status().get_code(), ErrorCode::kCorruption);
+  EXPECT_THAT(stop_server().back(), testing::StartsWith("GET /bucket/config "));
+}
+
 TEST_F(S3StoreTest, ServerThatHasNeverAnsweredFailsTheRequestBeforeTheDeadline) {
   start_server([](std::size_t) { return Response(); });
   stop_server();
