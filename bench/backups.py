@@ -30,7 +30,8 @@ class StepTimer:
     def __init__(self, repository: Repository, s3_pid: int | None) -> None:
         self.cluster = repository.cluster
         self.repository = repository
-        self.roles_by_pid = {node["pid"]: node["role"] for node in self.cluster.get_nodes().values()}
+        self.roles_by_pid = {node["pid"]: node["role"]
+                             for node in self.cluster.get_nodes().values()}
         if s3_pid:
             self.roles_by_pid[s3_pid] = "s3"
 

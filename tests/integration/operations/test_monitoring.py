@@ -49,8 +49,9 @@ def test_cluster_exports_every_metric_in_use(
 ) -> None:
     run_requests(volume)
     texts = [scrape_node(url) for url in get_metrics_urls(shared_cluster).values()]
-    with Repository(shared_cluster, scratch_directory).run_schedule("absent", "--every", "1h") as run:
-        texts.append(run.scrape_metrics())
+    repository = Repository(shared_cluster, scratch_directory)
+    with repository.run_schedule("absent", "--every", "1h") as schedule:
+        texts.append(schedule.scrape_metrics())
     for text in texts:
         run_program("promtool", "check", "metrics", input=text)
     # No recovery branch may have run yet.
