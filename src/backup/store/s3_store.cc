@@ -21,8 +21,8 @@ namespace {
 // After this many attempts, a request to a server that has never answered fails, since the address
 // is probably wrong. Any other is reported, and repeated until the deadline.
 constexpr int kSilentAttemptCount = 10;
-// MinIO answers for an object with bit rot as it does under overload.
-constexpr int kMaxIsolatedFailureCount = 6;
+// MinIO answers for an object with bit rot as it does under overload, with a Retry-After.
+constexpr int kMaxIsolatedFailureCount = 7;
 constexpr int kMaxRedirectCount = 10;
 
 // Empty if OpenSSL does not provide the algorithm.
@@ -87,19 +87,24 @@ class S3Store final : public ObjectStore {
   }
 
   Result<std::string> read_data_object(const std::string& key) override {
-    int attempt_count = 0;
-    int isolated_count = 0;
-    const auto is_unreadable = [&] {
-      isolated_count = ++attempt_count > 1 && is_config_readable() ? isolated_count + 1 : 0;
-      return isolated_count == kMaxIsolatedFailureCount;
-    };
-    Result<HttpResponse> response = send_request(make_request("GET", key), is_unreadable);
-    if (isolated_count == kMaxIsolatedFailureCount) {
-      return make_damage_error(
-          key, fmt::format("cannot be read, although others can: {}", response.get_status()));
+    Backoff backoff = make_backoff();
+    for (int isolated_count = 0;;) {
+      Result<HttpResponse> response =
+          send_request(make_request("GET", key), /*waits_for_outage=*/false);
+      if (response.get_status().get_code() != ErrorCode::kUnavailable) {
+        RETURN_IF_ERROR(response);
+        return std::move(response->body);
+      }
+      if (!send_request(make_request("GET", "config"), /*waits_for_outage=*/false).is_ok()) {
+        RETURN_IF_ERROR(read_object("config"));
+        isolated_count = 0;
+        backoff.reset_delay();
+      } else if (++isolated_count == kMaxIsolatedFailureCount) {
+        return make_damage_error(
+            key, fmt::format("cannot be read, although others can: {}", response.get_status()));
+      }
+      std::this_thread::sleep_for(backoff.take_delay());
     }
-    RETURN_IF_ERROR(response);
-    return std::move(response->body);
   }
 
   Result<std::string> write_object(const std::string& key, std::string_view contents,
@@ -208,16 +213,15 @@ class S3Store final : public ObjectStore {
     }
   }
 
-  bool is_config_readable() {
-    return send_request(make_request("GET", "config"), [] { return true; }).is_ok();
+  Backoff make_backoff() const {
+    return {options_.max_retry_delay / 128, options_.max_retry_delay};
   }
 
-  // `should_stop` is called after each transient failure except a timeout.
-  Result<HttpResponse> send_request(
-      HttpRequest request, const std::function<bool()>& should_stop = [] { return false; }) {
+  // It always repeats a request that has timed out.
+  Result<HttpResponse> send_request(HttpRequest request, bool waits_for_outage = true) {
     request.headers.push_back("x-amz-content-sha256: " +
                               absl::BytesToHexString(compute_digest(EVP_sha256(), request.body)));
-    Backoff backoff(options_.max_retry_delay / 128, options_.max_retry_delay);
+    Backoff backoff = make_backoff();
     request.stall_timeout = options_.stall_timeout;
     for (int attempt_count = 1;; ++attempt_count) {
       const S3Credentials credentials = refresh_credentials();
@@ -235,7 +239,7 @@ class S3Store final : public ObjectStore {
       const Duration delay =
           std::max(backoff.take_delay(), response.is_ok() ? response->retry_delay : Duration());
       if (!is_transient || (attempt_count >= kSilentAttemptCount && !has_answered_) ||
-          delay >= deadline_.get_remaining_time() || (!is_timeout && should_stop())) {
+          delay >= deadline_.get_remaining_time() || (!is_timeout && !waits_for_outage)) {
         return status;
       }
       if (attempt_count == kSilentAttemptCount) {

@@ -91,12 +91,12 @@ TEST_F(S3StoreTest, RequestOutlastsAnOutageOfAServerThatHasAnswered) {
 }
 
 TEST_F(S3StoreTest, DataObjectIsDamagedOnlyIfItAloneKeepsFailing) {
-  // From the second failure on, a request for `config` follows each.
+  // A request for `config` follows each failure, and is repeated during the outage.
   start_server([](std::size_t index) {
-    const bool is_outage = index < 30;
-    return Response{is_outage || (index > 32 && (index == 33 || index % 2 == 0)) ? 503 : 200};
+    return index < 30                      ? Response{503}
+           : index >= 32 && index % 2 == 0 ? Response{503, "Retry-After: 60\r\n"}
+                                           : Response();
   });
-  EXPECT_TRUE(store_->read_data_object("key").is_ok());
   EXPECT_TRUE(store_->read_data_object("key").is_ok());
   EXPECT_EQ(store_->read_data_object("key").get_status().get_code(), ErrorCode::kCorruption);
   EXPECT_THAT(stop_server().back(), testing::StartsWith("GET /bucket/config "));
