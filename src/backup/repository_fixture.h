@@ -13,7 +13,7 @@ namespace twinblk::backup {
 
 class RepositoryTest : public testing::Test {
  protected:
-  static constexpr std::time_t kDaySeconds = 24 * 3600;
+  static constexpr std::time_t kDaySeconds = 24L * 3600;
 
   RepositoryTest() {
     repository_.get_unix_time = [this] { return now_; };

@@ -221,7 +221,7 @@ class ScheduledRun {
 
 std::string BackupSchedule::make_name_prefix(const Repository& repository,
                                              std::uint64_t volume_id) const {
-  return fmt::format("{}-{}", name,
+  return fmt::format("backup-{}-{}", name,
                      repository.key.compute_id(fmt::format("schedule {}", volume_id))
                          .substr(0, kScheduleTagLength));
 }

@@ -23,10 +23,10 @@ class ScheduledVolume {
 
 inline constexpr std::size_t kScheduleTagLength = 8;
 inline constexpr std::size_t kMaxScheduleNameLength =
-    64 - kScheduledTimePattern.size() - kScheduleTagLength - 1;
+    64 - kScheduledTimePattern.size() - kScheduleTagLength - std::string_view("backup--").size();
 
 struct BackupSchedule {
-  std::string name = "backup";
+  std::string name = "default";
   std::uint64_t interval_seconds = 0;
   RetentionPolicy retention;  // An empty one keeps all.
 
@@ -35,7 +35,8 @@ struct BackupSchedule {
                                                std::uint64_t volume_id,
                                                std::string_view backup_name) const;
   // The start of the volume's snapshot names. Its tag differs between repositories and volumes, so
-  // no other schedule, and no later volume with the name, has the same names.
+  // no other schedule, and no later volume with the name, has the same names. The CSI
+  // driver recognizes the pattern.
   std::string make_name_prefix(const Repository& repository, std::uint64_t volume_id) const;
 };
 

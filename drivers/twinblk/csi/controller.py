@@ -1,5 +1,6 @@
 """The Controller service. Each handler returns the fields of its response."""
 
+import re
 from collections.abc import Mapping
 from datetime import datetime
 from typing import Any
@@ -25,6 +26,8 @@ TOKEN_PREFIX = "page:"
 METADATA_PREFIX = "csi.storage.k8s.io/"
 LABELS = {METADATA_PREFIX + "pvc/namespace": "kubernetes/namespace",
           METADATA_PREFIX + "pvc/name": "kubernetes/claim"}
+# The snapshots of `twinblk backup schedule`.
+BACKUP_SNAPSHOT_PATTERN = re.compile(r"backup-.+-[0-9a-f]{8}-\d{8}T\d{6}Z")
 MIN_XFS_BYTES = 300 << 20  # mkfs.xfs refuses a smaller device.
 
 
@@ -52,7 +55,8 @@ def parse_parameters(parameters: Mapping[str, str], size_bytes: int) -> dict[str
 
 
 def is_temporary(snapshot: Message) -> bool:
-    return bool(snapshot.snapshot.startswith(CLONE_SNAPSHOT_PREFIX + "csi-"))
+    return bool(snapshot.snapshot.startswith(CLONE_SNAPSHOT_PREFIX + "csi-")
+                or BACKUP_SNAPSHOT_PATTERN.fullmatch(snapshot.snapshot))
 
 
 def describe_snapshot(snapshot: Message) -> dict[str, Any]:

@@ -140,6 +140,9 @@ Status validate_schedule_arguments(const ScheduleArguments& arguments) {
       options.schedule.interval_seconds > kMaxScheduleIntervalSeconds) {
     return {ErrorCode::kInvalidArgument, "--every must be from 1s to 366d"};
   }
+  if (options.max_wait < std::chrono::seconds(2)) {
+    return {ErrorCode::kInvalidArgument, "--max-wait must be at least 2s"};
+  }
   if (arguments.is_single_pass && !arguments.metrics_address.empty()) {
     return {ErrorCode::kInvalidArgument, "--once serves no metrics; omit --metrics-address"};
   }
@@ -235,11 +238,15 @@ void add_schedule_command(Command group) {
       .set_required();
   add_retention_options(command, options.schedule.retention);
   command.add_value(
-      {"--name", "NAME", "Begins the names of its snapshots and backups (default: backup)"},
+      {"--name", "NAME", "Part of the names of its snapshots and backups (default: default)"},
       parse_schedule_name, options.schedule.name);
   command.add_value(
       {"--jobs", "N", fmt::format("How many volumes run at once (default: {})", options.job_count)},
       make_integer_parser(1, kMaxJobCount), options.job_count);
+  command.add_value(
+      {"--max-wait", "DURATION",
+       "Fail a volume's run if the cluster makes no progress for this long (default: 5m)"},
+      parse_seconds, options.max_wait);
   command.add_flag("--once", "Do what the current interval lacks, and exit",
                    arguments->is_single_pass);
   command.add_callback({"--metrics-address", "HOST:PORT", "Serve Prometheus metrics there"},

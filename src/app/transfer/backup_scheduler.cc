@@ -119,6 +119,7 @@ Status BackupScheduler::run_volume(const std::string& name, std::uint64_t id, Sc
   RETURN_IF_ERROR(config);
   const auto session = options_.open_session(deadline);
   RETURN_IF_ERROR(session);
+  (*session)->set_max_wait(options_.max_wait);
   const auto volume = open_scheduled_volume(**session, name, id, options_.host);
   backup::Repository repository(**store, repository_.key);
   repository.shared_listings = repository_.shared_listings;
@@ -155,9 +156,11 @@ void BackupScheduler::start_due_runs(bool is_single_pass) {
   const std::time_t now = repository_.get_unix_time();
   // The volume that has waited longest comes first, so none starves if the interval is too short.
   std::multimap<std::uint64_t, decltype(volumes_)::value_type*> due_volumes;
+  std::uint64_t retry_count = 0;
   for (auto& volume : volumes_) {
     VolumeState& state = volume.second;
     if (state.is_running) {
+      retry_count += state.has_failed ? 1U : 0U;
       continue;
     }
     state.run = {};  // Joins its thread.
@@ -170,21 +173,25 @@ void BackupScheduler::start_due_runs(bool is_single_pass) {
     if (running_count_ == options_.job_count) {
       break;
     }
-    ++running_count_;
     VolumeState& state = volume->second;
+    // Failing volumes leave half of the jobs to the others.
+    if (state.has_failed && retry_count++ >= divide_rounding_up(options_.job_count, 2)) {
+      continue;
+    }
+    ++running_count_;
     state.is_running = true;
     state.run_index = ++started_count_;
     state.timer.record_run(options_.schedule.interval_seconds, now);
-    state.run =
-        std::async(std::launch::async, [this, &state, name = volume->first, is_single_pass] {
-          VolumeRunResult result{.volume_name = name};
-          result.status = run_volume(name, state.id, state.timer, result.report);
-          const std::lock_guard lock(mutex_);
-          record_result(state, std::move(result), is_single_pass);
-          state.is_running = false;
-          --running_count_;
-          completion_.notify_all();
-        });
+    state.run = std::async(std::launch::async,
+                           [this, &state, name = volume->first, is_single_pass]() noexcept {
+                             VolumeRunResult result{.volume_name = name};
+                             result.status = run_volume(name, state.id, state.timer, result.report);
+                             const std::lock_guard lock(mutex_);
+                             record_result(state, std::move(result), is_single_pass);
+                             state.is_running = false;
+                             --running_count_;
+                             completion_.notify_all();
+                           });
   }
 }
 

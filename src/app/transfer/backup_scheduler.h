@@ -22,6 +22,8 @@ struct BackupSchedulerOptions {
   std::uint64_t job_count = 4;
   std::string repository_url;
   Duration run_timeout{};  // For one volume.
+  // Volumes that the cluster cannot serve must not occupy the jobs for run_timeout.
+  Duration max_wait = std::chrono::minutes(5);
   // Called from several threads. A new session uses renewed certificates.
   std::function<Result<std::unique_ptr<TransferSession>>(const backup::Deadline&)> open_session;
 };

@@ -204,18 +204,26 @@ Result<Buffer> TransferClient::call_host(Request request, const Buffer& payload)
   Backoff backoff(std::chrono::milliseconds(20), std::chrono::seconds(1));
   Result<Route> route = get_route(nullptr, /*is_host_suspect=*/false);
   RETURN_IF_ERROR(route);
+  const auto exceeds_max_wait = [this, first_time = std::chrono::steady_clock::now()] {
+    return std::chrono::steady_clock::now() - std::max(first_time, progress_time_.load()) >
+           session_.get_max_wait();
+  };
   for (int failure_count = 1;; ++failure_count) {
     const TimePoint start_time = std::chrono::steady_clock::now();
     const Endpoint endpoint{(*route)->host(), (*route)->address()};
     request.mutable_selection()->set_export_instance((*route)->export_instance());
     Result<Buffer> result = threads_[call_count_++ % threads_.size()]->call_host(
         endpoint, request, payload, std::max(session_.get_remaining_time(), Duration::zero()),
-        [&] { return is_stalled(start_time); });
+        [&] { return is_stalled(start_time) || exceeds_max_wait(); });
     const ErrorCode code = result.get_status().get_code();
     if (code != ErrorCode::kUnavailable && code != ErrorCode::kTimeout &&
         code != ErrorCode::kFenced) {
       progress_time_ = std::chrono::steady_clock::now();
       return result;
+    }
+    if (exceeds_max_wait()) {
+      return make_error(ErrorCode::kTimeout, "the transfer exceeds --max-wait (host {}: {})",
+                        endpoint.name, result.get_status());
     }
     std::this_thread::sleep_for(backoff.take_delay());
     route = get_route(*route, code == ErrorCode::kTimeout || failure_count >= kMaxHostFailureCount);

@@ -25,10 +25,14 @@ class TransferSession {
     // The minimum lets a command that has timed out release what it holds.
     constexpr Duration kMinTimeout = std::chrono::seconds(2);
     const std::lock_guard lock(mutex_);
-    return client_.call<Response>(request,
-                                  std::clamp(get_remaining_time(), kMinTimeout, max_timeout));
+    return client_.call<Response>(
+        request, std::clamp(std::min(get_remaining_time(), max_wait_), kMinTimeout, max_timeout));
   }
   Duration get_remaining_time() const { return deadline_.get_remaining_time(); }
+  // Limits each call of a manager, and the time in which a transfer completes no request. Call it
+  // before any other thread uses the session.
+  void set_max_wait(Duration max_wait) { max_wait_ = max_wait; }
+  Duration get_max_wait() const { return max_wait_; }
   // From this call on, the timeout restarts at each record_progress().
   void enable_progress_timeout() {
     has_progress_timeout_ = true;
@@ -46,6 +50,7 @@ class TransferSession {
   AdminClient client_;
   TlsOptions tls_;
   backup::Deadline deadline_;
+  Duration max_wait_ = Duration::max();
   std::atomic<bool> has_progress_timeout_ = false;
 };
 

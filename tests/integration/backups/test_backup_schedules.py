@@ -124,7 +124,7 @@ def test_schedule_reports_failures_and_continues_with_other_volumes(
         # The volume that takes the name does not displace the backups of the deleted one.
         for count in (1, 2):
             later = cluster.create_volume(MIB, "later")
-            wait_until(lambda: len({name.split("-")[1] for name in
+            wait_until(lambda: len({name.split("-")[2] for name in
                                     repository.list_complete_names("later")}) == count,
                        "the new volume has a backup")
             later.delete()
@@ -139,6 +139,30 @@ def test_schedule_reports_failures_and_continues_with_other_volumes(
     repository.config = create_client_config(cluster, "reader", "read-only")
     with repository.start_command("schedule", *options, "--once") as process:
         assert process.wait() == 1
+
+
+def test_unserved_volume_delays_no_other_and_is_backed_up_later(
+    unstarted_cluster: LocalCluster, scratch_directory: Path
+) -> None:
+    cluster = unstarted_cluster
+    cluster.start("--hosts", 4, "--racks", 4, "--destage-delay", "1h")
+    repository = Repository(cluster, scratch_directory)
+    expected = random.randbytes(MIB)
+    stuck = cluster.create_volume(MIB, "stuck").attach()
+    write_bytes(stuck.nbd_uri, expected)
+    hosts = ["host0", stuck.get_report()["mirror_host"]]
+    cluster.kill_nodes(hosts)
+    cluster.create_volume(MIB, "working")
+    options = ("--all", "--every", "366d", "--jobs", "1", "--max-wait", "3s")
+    with repository.run_schedule(*options) as schedule:
+        wait_until(lambda: get_value(schedule.scrape_metrics(), 'backup_failed{volume="stuck"}'),
+                   "the first run has failed")
+        wait_until(lambda: repository.list_complete_names("working"), "the other has a backup")
+    for name in hosts:
+        cluster.start_node(name)
+    cluster.wait_until_healthy()
+    result = repository.run_json("schedule", *options[:3], "--once")[0]
+    repository.verify_restore(result["new_backup"], expected)
 
 
 @pytest.mark.parametrize("arguments, message", [

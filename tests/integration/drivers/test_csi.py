@@ -11,6 +11,7 @@ from typing import Any
 
 import pytest
 
+from backup_repository import Repository
 from csi_plugin import BLOCK, EXT4, XFS, CsiPlugin, CsiVolume, write_durably
 from driver_installation import install_drivers
 from local_cluster import GIB, MIB, run_program
@@ -305,3 +306,13 @@ def test_conditional_detach_spares_an_attachment_that_follows_its_check(plugins:
 
     assert Client(cluster.config).change_volume(volume.name, choose_command) is None
     assert volume.get_report()["attached_host"] == "host1"
+
+
+def test_backup_schedule_does_not_prevent_a_deletion(plugins: Plugins, tmp_path: Path) -> None:
+    controller = plugins[0]
+    volume = CsiVolume(controller, BLOCK)
+    Repository(controller.cluster, tmp_path).run_json(
+        "schedule", volume.id, "--every", "1h", "--once")
+    assert len(controller.cluster.run_json("snapshot", "list", volume.id)) == 1
+    assert not controller.call_method("ListSnapshots", source_volume_id=volume.id).entries
+    controller.call_method("DeleteVolume", volume_id=volume.id)
