@@ -17,3 +17,4 @@ repeated creation now checks every instance; `RepeatedReplacementLeavesNoDamaged
 
 **Cost.** An incremental backup reads the volume's unchanged data from the repository, so it takes about as long as a `verify` of that
 backup, and causes that egress. It still reads only the changes from the cluster, and stores only those.
+[Verification records](../decisions/backups-that-scale.md) later limited that read to once in seven days.

@@ -1,0 +1,76 @@
+# Backups that scale
+
+## Problem
+
+An operator's trial showed an incremental backup without changes reading 324 MiB, the whole previous backup. That read was the fix of
+[a real bug](../bugs/backup-reuses-damaged-object.md). There was no schedule, retention or age metric either.
+
+## What replaces the read
+
+| Option | Result |
+|---|---|
+| No check, and marks left by `verify` | Rejected: it helps only after a `verify` has run |
+| Sizes and checksums in the indexes | Rejected: an index would change whenever a pack is verified again, so unchanged regions would no longer share it |
+| One record per volume, overwritten | Rejected: a creation that runs beside a `verify` writes back "intact" for what that has found damaged |
+| **Records under random ids, merged by each reader** | Chosen. Damage prevails in a merge, and losing a record costs only reads. Release 0.1.0 never lists the directory |
+
+A write counts as evidence for a creation. Otherwise the first incremental backup would still read everything. It does not count for a
+prune, which reads each new pack back once. The fingerprint comes from the write's own answer and not from a later listing, so a change
+during a long backup is noticed.
+
+A directory has no stored checksum. An object's last 16 bytes are its authentication tag, but reading them costs a seek for each of 125,000
+packs of a 500 GB volume, and a changed byte elsewhere leaves them equal. The status change time costs a `stat`, and catches a write that
+restores the modification time.
+
+The price: damage that the store does not notice reaches new backups for up to seven days. `SilentDamageIsRepairedAfterSevenDays` shows both
+halves.
+
+A stricter prune would reread whatever the kept backup does not share with every deleted one. With hourly and daily rules, that is a day's
+changes each hour. It was not built.
+
+## Where the schedule runs
+
+The managers hold no password or S3 credential, and no bulk data may cross their threads. So the schedule is a client process without state:
+the names of its snapshots and backups say what is done. It shares `base/schedule.h` with the managers' snapshot schedules.
+
+- **Names have a tag** of the repository and the volume's id. Without it, two schedules for two repositories, or a snapshot schedule with the
+  same name, delete each other's snapshots, and a recreated volume collides with its predecessor's backup.
+- **An interrupted backup is finished first.** A first backup that outlasts its interval would otherwise start anew after each failure.
+- **Only incomplete backups older than a finished one are deleted.** My first design deleted failed attempts before the next. A second process
+  could finish such an attempt and prune its predecessor meanwhile, which left no backup.
+- **A backup whose `incomplete/` object remains is not relied on,** since its creation may still withdraw the manifest.
+- **Retention counts periods that have a backup,** and never an age. A schedule orders by its own names, so the managers' clock cannot make it
+  prune what it has just stored.
+
+## Many volumes were the worst gap
+
+I expected the data path to be. But a scheduled run listed `backups/` and `confirmed/` about 14 times for each volume, so a pass was quadratic.
+
+| Change | Listings of all backups for each volume |
+|---|---|
+| At first (counted in the code) | About 10 without a prune, and 14 with one |
+| A creation lists only its name, and asks the roster too | 4 fewer |
+| The parent, the roster's repair and the schedule's state use the roster and a listing of up to ten minutes ago | 0 without a prune |
+| The collection reuses what it has read | 2 with a prune, which concurrent jobs share |
+
+`OnlyTheCollectionListsAllBackups` holds the last two figures. The collection's listings stay, because a roster can lose a name, and the data
+of an unseen backup would be deleted. A pass that prunes is therefore still quadratic; an index by volume needs a new repository version.
+
+MEASUREMENTS
+
+## The data path
+
+CPU seconds for each GB of incompressible data, from 3 GiB on tmpfs with MinIO. The machine had 32 cores and a load of 30 to 60, so these
+are upper estimates, and the wall times (6 to 9 s) say nothing.
+
+| | Command | The host's shard | Its back thread | Mirror | Storage nodes | MinIO |
+|---|---|---|---|---|---|---|
+| Backup | 3.9, with a directory 1.9 | 0.5 | 0.5 | | 0.9 to 1.3 | 3.6 to 3.9 |
+| Restore | 2.1, with a directory 1.6 | 1.0 to 1.1 | 1.1 | 0.8 to 1.0 | 2.5 to 2.7 | 1.3 |
+
+- The command and the servers use many threads, but one volume uses one shard and one back thread. By these figures they bound a backup at about
+  1.9 GB/s and a restore at about 0.9 GB/s. A restore is the write and destage path, so it gains from their speed.
+- A fifth of a restore's command was `std::ranges::copy` of bytes, which GCC 12 compiles to a loop over single bytes. It is now `std::copy_n`.
+- Two thirds of a backup to S3 are libcrypto: MD5, SHA-256 and AES-GCM. Object Lock needs the MD5, and a bucket policy may refuse an unsigned
+  payload, so both digests stay.
+- Zeroing pages was 43% of the command in a short profile, and I suspected the buffers. It was scrypt's 128 MiB and the files on tmpfs.
