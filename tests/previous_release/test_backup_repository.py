@@ -15,7 +15,8 @@ PREVIOUS_BINARY = REPOSITORY / "build/previous-release/twinblk"
 @pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason="run scripts/build-previous-release")
 def test_both_releases_read_and_change_one_repository(tmp_path: Path) -> None:
     with LocalCluster(tmp_path / "c") as cluster:
-        cluster.start()
+        # The hosts of a finalized cluster refuse the previous program.
+        run_program(PREVIOUS_BINARY, "cluster", "up", cluster.directory, "--cache-size", "256MiB")
         repository = Repository(cluster, tmp_path)
 
         def run_previous_release(*arguments: object) -> None:
