@@ -16,7 +16,9 @@ Json convert_to_json(const Drive& drive) {
           {"error", make_nullable(drive.error())},
           {"size_bytes", drive.size_bytes()},
           {"allocated_bytes", drive.has_allocated_bytes() ? Json(drive.allocated_bytes()) : Json()},
-          {"group_count", drive.group_count()}};
+          {"group_count", drive.group_count()},
+          {"path", make_nullable(drive.path())},
+          {"serial_number", make_nullable(drive.serial_number())}};
 }
 
 Status print_drive_list(const Invocation& invocation, const ListDrivesRequest& request) {
@@ -29,10 +31,37 @@ Status print_drive_list(const Invocation& invocation, const ListDrivesRequest& r
   }
   return print_result(invocation, values,
                       format_table(values, {"node", "id", "rack", "state", "allocated_bytes",
-                                            "size_bytes", "group_count"}));
+                                            "size_bytes", "group_count", "serial_number", "path"}));
 }
 
-Status update_drive(const Invocation& invocation, const UpdateDriveRequest& request) {
+// The request's drive_id is a path.
+Result<std::string> find_drive_id(const Invocation& invocation, const UpdateDriveRequest& request) {
+  ListDrivesRequest query;
+  query.set_node_name(request.node_name());
+  const auto response =
+      call_cluster<ListDrivesResponse>(invocation, query, "querying " + request.node_name());
+  RETURN_IF_ERROR(response);
+  std::vector<std::string> ids;
+  for (const Drive& drive : response->drives()) {
+    if (drive.path() == request.drive_id()) {
+      ids.push_back(drive.id());
+    }
+  }
+  if (ids.size() != 1) {
+    return make_error(
+        ErrorCode::kNotFound,
+        "{0} reports {1} drives with the path {2}; pass an id from `twinblk drive list {0}`",
+        request.node_name(), ids.size(), request.drive_id());
+  }
+  return ids.front();
+}
+
+Status update_drive(const Invocation& invocation, UpdateDriveRequest request) {
+  if (request.drive_id().starts_with('/')) {
+    const Result<std::string> id = find_drive_id(invocation, request);
+    RETURN_IF_ERROR(id);
+    request.set_drive_id(*id);
+  }
   const auto drive =
       call_cluster<Drive>(invocation, request, "waiting for drive " + request.drive_id());
   RETURN_IF_ERROR(drive);
@@ -52,7 +81,7 @@ void add_update_command(Command group, const CommandSpecification& specification
   command.add_value({"NODE", "", "The storage node"}, parse_api_name, *request->mutable_node_name())
       .set_required();
   command
-      .add_value({"DRIVE", "", "The id that `twinblk drive list` prints"}, parse_api_name,
+      .add_value({"DRIVE", "", "The id or path that `twinblk drive list` prints"}, parse_api_name,
                  *request->mutable_drive_id())
       .set_required();
 }

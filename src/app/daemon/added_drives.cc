@@ -53,6 +53,14 @@ void AddedDrives::reload_on_signals() {
 Status AddedDrives::reload_drives() {
   const Result<StorageConfig> latest = load_storage_config(config_.path);
   RETURN_IF_ERROR(latest);
+  std::set<std::string> paths;
+  for (const DeviceFileOptions& drive : latest->node.drives) {
+    paths.insert(drive.path);
+  }
+  for (std::uint32_t shard_index = 0; shard_index < shard_count_; ++shard_index) {
+    const std::scoped_lock lock(mutex_);
+    paths_by_shard_[shard_index] = paths;
+  }
   for (std::uint32_t index = 0; index < latest->node.drives.size(); ++index) {
     ShardedNodeConfig config = config_.node;
     config.drives = latest->node.drives;
@@ -84,6 +92,11 @@ Status AddedDrives::open_drive(ShardedNodeConfig config, std::uint32_t shard_ind
   open_files_.insert(identify_file(options.path));
   drives_by_shard_[shard_index].push_back({std::move(config), *std::move(devices)});
   return {};
+}
+
+std::optional<std::set<std::string>> AddedDrives::take_configured_paths(std::uint32_t shard_index) {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  return lock ? std::exchange(paths_by_shard_[shard_index], std::nullopt) : std::nullopt;
 }
 
 std::optional<AddedDrives::Drive> AddedDrives::take_drive(std::uint32_t shard_index) {

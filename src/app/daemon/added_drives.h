@@ -30,6 +30,8 @@ class AddedDrives {
   // After each SIGHUP, opens every configured drive whose file is not open yet. It never returns.
   void reload_on_signals();
   std::optional<Drive> take_drive(std::uint32_t shard_index);
+  // Returns the paths of all drives in the file, once for each shard after a reload.
+  std::optional<std::set<std::string>> take_configured_paths(std::uint32_t shard_index);
 
  private:
   Status reload_drives();
@@ -41,6 +43,7 @@ class AddedDrives {
   // A replacement may have the path of its predecessor, so a file is known by its inode.
   std::set<std::pair<dev_t, ino_t>> open_files_;
   std::map<std::uint32_t, std::deque<Drive>> drives_by_shard_;
+  std::map<std::uint32_t, std::optional<std::set<std::string>>> paths_by_shard_;
 };
 
 }  // namespace twinblk

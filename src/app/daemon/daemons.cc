@@ -327,9 +327,8 @@ Future<> apply_throttle(const StorageConfig& config, const ShardedNode& node, Ev
 
 // One storage shard's devices. They outlive its server.
 struct ShardDrives {
-  Device& add_device(std::unique_ptr<Device> device, const std::filesystem::path& path) {
+  Device& add_device(std::unique_ptr<Device> device) {
     limit_updates.push_back(apply_throttle(config, node, loop, device));
-    devices_by_path[path] = device.get();
     return *devices.emplace_back(std::move(device));
   }
 
@@ -338,7 +337,6 @@ struct ShardDrives {
   UringEventLoop& loop;
   std::deque<AddedDrives::Drive> added_drives;
   std::vector<std::unique_ptr<Device>> devices;
-  std::map<std::filesystem::path, const Device*> devices_by_path;
   std::vector<Future<>> limit_updates;
 };
 
@@ -346,16 +344,18 @@ Future<> serve_added_drives(AddedDrives& additions, std::uint32_t shard_index, S
                             stripe::StripeServer& server) {
   while (true) {
     std::optional<AddedDrives::Drive> addition = additions.take_drive(shard_index);
+    if (auto paths = additions.take_configured_paths(shard_index)) {
+      server.set_configured_paths(*std::move(paths));
+    }
     if (!addition) {
       co_await drives.loop.sleep_for(std::chrono::milliseconds(250));
       continue;
     }
     const AddedDrives::Drive& drive = drives.added_drives.emplace_back(*std::move(addition));
     const std::filesystem::path& path = drive.config.drives.front().path;
-    const Device* predecessor = drives.devices_by_path[path];
     Device& device =
-        drives.add_device(create_drive_device(drives.loop, drive.config, drive.devices, {}), path);
-    const Status status = co_await server.add_drive(device, find_mount_point(path), predecessor);
+        drives.add_device(create_drive_device(drives.loop, drive.config, drive.devices, {}));
+    const Status status = co_await server.add_drive(device, locate_drive(path));
     if (!status.is_ok()) {
       spdlog::error("cannot add drive {}: {}", path.native(), status);
     }
@@ -375,14 +375,14 @@ Future<Status> serve_storage_shard(const StorageConfig& config, const ShardedNod
   const Future<> revocations = node.start_revocation_follower(loop, **network, shard_index);
   ShardDrives drives{.config = config, .node = node, .loop = loop};
   std::vector<Device*> devices;
-  std::vector<std::string> mount_points;
+  std::vector<stripe::DriveLocation> locations;
   std::vector<std::unique_ptr<ClusterBinding>> bindings;
   const std::vector<DriveRegion> regions = list_drive_regions(node.get_devices());
   for (std::size_t index = shard_index; index < regions.size(); index += node.get_shard_count()) {
     const std::filesystem::path& path = config.node.drives[regions[index].device_index].path;
     devices.push_back(&drives.add_device(
-        create_drive_device(loop, config.node, node.get_devices(), regions[index]), path));
-    mount_points.push_back(find_mount_point(path));
+        create_drive_device(loop, config.node, node.get_devices(), regions[index])));
+    locations.push_back(locate_drive(path));
     bindings.push_back(
         node.get_devices()[regions[index].device_index].create_cluster_binding(loop));
   }
@@ -392,7 +392,7 @@ Future<Status> serve_storage_shard(const StorageConfig& config, const ShardedNod
   stripe::StripeServerOptions options{.shard = node.make_shard_options(shard_index, **journal_file),
                                       .scrub_interval = config.scrub_interval};
   options.shard.cluster_binding = cluster_binding.get();
-  options.mount_points = std::move(mount_points);
+  options.locations = std::move(locations);
   const auto server = co_await stripe::start_stripe_server(loop, **network, devices, options);
   CO_RETURN_IF_ERROR(server);
   running_servers[shard_index] = server->get();

@@ -2,10 +2,12 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 
 #include <algorithm>
 #include <set>
 
+#include "app/daemon/serial_number.h"
 #include "backend/node/conversion/device_freeze.h"
 
 namespace twinblk {
@@ -93,6 +95,18 @@ class CombinedBinding final : public ClusterBinding {
   std::vector<std::unique_ptr<ClusterBinding>> bindings_;
 };
 
+std::string find_mount_point(const std::filesystem::path& path) {
+  std::error_code error;
+  std::filesystem::path ancestor = std::filesystem::canonical(path, error);
+  struct statx attributes{};
+  while (ancestor.has_relative_path() &&
+         ::statx(AT_FDCWD, ancestor.c_str(), AT_STATX_DONT_SYNC, 0, &attributes) == 0 &&
+         (attributes.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0) {
+    ancestor = ancestor.parent_path();
+  }
+  return ancestor;
+}
+
 }  // namespace
 
 Status check_conversion(const ShardedNodeConfig& config) {
@@ -177,16 +191,14 @@ std::unique_ptr<Device> create_drive_device(UringEventLoop& loop, const ShardedN
                      drive.create_shard_device(loop, region.region_index));
 }
 
-std::string find_mount_point(const std::filesystem::path& path) {
-  std::error_code error;
-  std::filesystem::path ancestor = std::filesystem::canonical(path, error);
-  struct statx attributes{};
-  while (ancestor.has_relative_path() &&
-         ::statx(AT_FDCWD, ancestor.c_str(), AT_STATX_DONT_SYNC, 0, &attributes) == 0 &&
-         (attributes.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0) {
-    ancestor = ancestor.parent_path();
+stripe::DriveLocation locate_drive(const std::filesystem::path& path) {
+  stripe::DriveLocation location{.mount_point = find_mount_point(path), .path = path};
+  if (struct stat attributes{}; ::stat(path.c_str(), &attributes) == 0) {
+    const dev_t device = S_ISBLK(attributes.st_mode) ? attributes.st_rdev : attributes.st_dev;
+    location.serial_number =
+        read_serial_number(fmt::format("/sys/dev/block/{}:{}", major(device), minor(device)));
   }
-  return ancestor;
+  return location;
 }
 
 std::unique_ptr<ClusterBinding> combine_cluster_bindings(

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "app/daemon/node_device.h"
+#include "backend/node/stripe_server.h"
 
 namespace twinblk {
 
@@ -30,8 +31,8 @@ std::unique_ptr<Device> create_drive_device(UringEventLoop& loop, const ShardedN
                                             const std::vector<NodeDevice>& drives,
                                             DriveRegion region);
 
-// Returns the mount point of the file system that contains `path`, or nothing if it is missing.
-std::string find_mount_point(const std::filesystem::path& path);
+// What is unknown, as for a missing file, is empty.
+stripe::DriveLocation locate_drive(const std::filesystem::path& path);
 
 // Binds all of one shard's drives to their cluster. `bindings` may hold null.
 std::unique_ptr<ClusterBinding> combine_cluster_bindings(

@@ -47,11 +47,16 @@ class RunningServer final : public StripeServer {
   }
   Future<Status> wait_for_rejection() override { return member_.wait_for_rejection(); }
   Future<> announce_stop() override;
-  Future<Status> add_drive(Device& device, std::string mount_point,
-                           const Device* predecessor) override;
+  Future<Status> add_drive(Device& device, DriveLocation location) override;
+  void set_configured_paths(std::set<std::string> paths) override {
+    configured_paths_ = std::move(paths);
+  }
 
  private:
   proto::DeviceOrigin describe_drives() const;
+  bool is_configured(const std::string& path) const {
+    return !configured_paths_ || configured_paths_->contains(path);
+  }
   Result<Message<proto::StripeServerStatus>> report_status(
       const proto::GetStripeServerStatusRequest& request);
   Future<> join_cluster();
@@ -63,8 +68,10 @@ class RunningServer final : public StripeServer {
 
   StripeServerOptions options_;
   ServedDrives drives_;
-  std::map<DriveId, std::string> mount_points_;
-  std::vector<std::pair<const Device*, Status>> load_errors_;
+  std::map<DriveId, DriveLocation> locations_;
+  std::map<std::string, DriveId> drives_by_path_;            // The latest added one.
+  std::optional<std::set<std::string>> configured_paths_;    // After a reload.
+  std::vector<std::pair<std::string, Status>> load_errors_;  // With the path.
   DrivePositions positions_;
   storage::ClusterMember member_;
   std::unique_ptr<GroupCache> groups_;
@@ -83,23 +90,24 @@ Future<Status> RunningServer::open_drives(std::vector<Device*> devices) {
   for (Device* device : devices) {
     openings.push_back(conversion::open_or_freeze_store(context_.loop, *device));
   }
-  options_.mount_points.resize(devices.size());
+  options_.locations.resize(devices.size());
   for (std::size_t index = 0; index < openings.size(); ++index) {
     Result<std::unique_ptr<DeviceStore>> store = co_await openings[index];
     if (!store.is_ok()) {
       spdlog::error("a drive cannot serve: {}", store.get_status());
-      load_errors_.emplace_back(devices[index], store.get_status());
+      load_errors_.emplace_back(options_.locations[index].path, store.get_status());
       continue;
     }
     const DriveId drive_id = (*store)->get_drive_id();
     if (!context_.drives.try_emplace(drive_id, store->get()).second) {
       co_return make_error(ErrorCode::kFailedPrecondition,
-                           "two devices have drive_id={:x}; remove the copy", to_integer(drive_id));
+                           "two devices have drive_id={:016x}; remove the copy",
+                           to_integer(drive_id));
     }
-    spdlog::info("loaded drive_id={:x} with unit_count={}", to_integer(drive_id),
-                 (*store)->get_index().get_unit_count());
+    spdlog::info("loaded drive_id={:016x} with unit_count={} from path={}", to_integer(drive_id),
+                 (*store)->get_index().get_unit_count(), options_.locations[index].path);
     drives_.try_emplace(drive_id, *std::move(store));
-    mount_points_[drive_id] = options_.mount_points[index];
+    locations_[drive_id] = options_.locations[index];
     co_await frozen_chunks_.add_drive(drives_.at(drive_id).get_store());
   }
   co_return Status();
@@ -148,14 +156,26 @@ proto::StripeServerStatus RunningServer::create_status() {
   for (const auto& [drive_id, drive] : drives_) {
     proto::DriveStatus& drive_status = *status.add_drives();
     drive_status.set_id(to_integer(drive_id));
-    drive_status.set_mount_point(mount_points_[drive_id]);
+    const DriveLocation& location = locations_[drive_id];
+    drive_status.set_mount_point(location.mount_point);
+    drive_status.set_path(location.path);
+    drive_status.set_serial_number(location.serial_number);
     for (const std::unique_ptr<ServerService>& service : services_) {
       service->describe_drive(drive_status);
     }
     drive.fill_status(drive_status);
+    const auto successor = drives_by_path_.find(location.path);
+    const bool is_replaced = successor != drives_by_path_.end() && successor->second != drive_id;
+    // The managers then see what they would see after a restart.
+    if ((is_replaced || !is_configured(location.path)) &&
+        (!drive_status.error().empty() || drive_status.groups().empty())) {
+      status.mutable_drives()->RemoveLast();
+    }
   }
-  for (const auto& [device, error] : load_errors_) {
-    status.add_drives()->set_error(std::string(error.get_message()));
+  for (const auto& [path, error] : load_errors_) {
+    if (is_configured(path)) {
+      status.add_drives()->set_error(std::string(error.get_message()));
+    }
   }
   return status;
 }
@@ -180,8 +200,7 @@ void RunningServer::start_drive_tasks(ServedDrive& drive) {
   tasks_.add_task(scrub_drive(context_.loop, drive.get_store(), options_.scrub_interval));
 }
 
-Future<Status> RunningServer::add_drive(Device& device, std::string mount_point,
-                                        const Device* predecessor) {
+Future<Status> RunningServer::add_drive(Device& device, DriveLocation location) {
   auto store = co_await conversion::open_or_freeze_store(context_.loop, device);
   CO_RETURN_IF_ERROR(store);
   // As at the start: the drive may be an old image of one that the groups list.
@@ -189,19 +208,21 @@ Future<Status> RunningServer::add_drive(Device& device, std::string mount_point,
   const DriveId drive_id = (*store)->get_drive_id();
   if (services_.empty() || drives_.contains(drive_id) || !(*store)->get_records().empty() ||
       (*store)->get_index().get_unit_count() > 0) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "drive_id={:x} is not empty, or the node does not serve; restart the node",
-                         to_integer(drive_id));
+    co_return make_error(
+        ErrorCode::kFailedPrecondition,
+        "drive_id={:016x} is not empty, or the node does not serve; restart the node",
+        to_integer(drive_id));
   }
   context_.drives[drive_id] = store->get();
-  mount_points_[drive_id] = std::move(mount_point);
+  locations_[drive_id] = location;
+  drives_by_path_[location.path] = drive_id;
   ServedDrive& drive = drives_.try_emplace(drive_id, *std::move(store)).first->second;
   for (const std::unique_ptr<ServerService>& service : services_) {
     service->add_empty_drive(drive.get_store());
   }
   start_drive_tasks(drive);
-  std::erase_if(load_errors_, [&](const auto& entry) { return entry.first == predecessor; });
-  spdlog::info("added drive_id={:x}", to_integer(drive_id));
+  std::erase_if(load_errors_, [&](const auto& entry) { return entry.first == location.path; });
+  spdlog::info("added drive_id={:016x} at path={}", to_integer(drive_id), location.path);
   co_return Status();
 }
 

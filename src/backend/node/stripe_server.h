@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -16,13 +17,20 @@
 
 namespace twinblk::stripe {
 
+// See DriveStatus.
+struct DriveLocation {
+  std::string mount_point;
+  std::string path;
+  std::string serial_number;
+};
+
 struct StripeServerOptions {
   ShardOptions shard;
   // Every unit is read and verified once in this period.
   Duration scrub_interval = std::chrono::hours(7 * 24);
   // Only tests without a complete manager clear it. No configuration key does.
   bool requires_capabilities = true;
-  std::vector<std::string> mount_points;  // By device; see DriveStatus. Tests may omit them.
+  std::vector<DriveLocation> locations;  // By device. Tests may omit them.
 };
 
 // One thread's part of a storage server, with some whole drives. It runs until it is destroyed.
@@ -40,10 +48,11 @@ class StripeServer {
   // Tells the managers that the node will return, so that they defer its rebuild. It keeps serving,
   // and completes within 2 s.
   virtual Future<> announce_stop() = 0;
-  // Serves another drive, which must be empty and outlive this object. `predecessor` may be a
-  // device that could not be loaded, which is then no longer reported.
-  virtual Future<Status> add_drive(Device& device, std::string mount_point,
-                                   const Device* predecessor) = 0;
+  // Serves another drive, which must be empty and outlive this object. An earlier drive with its
+  // path then no longer counts as configured.
+  virtual Future<Status> add_drive(Device& device, DriveLocation location) = 0;
+  // From now on, a drive with another path is reported only while it works and a group needs it.
+  virtual void set_configured_paths(std::set<std::string> paths) = 0;
 };
 
 // Returns once the drives are loaded and the shard listens; it registers in the background. Each

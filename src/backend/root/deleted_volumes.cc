@@ -165,7 +165,7 @@ Result<Message<proto::ListDeletedVolumesResponse>> DeletedVolumes::list_ranges(
     const proto::ListDeletedVolumesRequest& request) const {
   const auto drive = context_.drives.find(DriveId{request.drive_id()});
   if (drive == context_.drives.end()) {
-    return make_error(ErrorCode::kNotFound, "this shard runs without drive_id={:x}",
+    return make_error(ErrorCode::kNotFound, "this shard runs without drive_id={:016x}",
                       request.drive_id());
   }
   Message<proto::ListDeletedVolumesResponse> response;
@@ -187,7 +187,7 @@ Future<Result<DeletedVolumes::Listing>> DeletedVolumes::fetch_ranges(DriveId dri
                                                                      std::uint64_t after_volume_id,
                                                                      CallOptions options) {
   if (context_.groups.find_drive(drive_id) == nullptr) {
-    co_return make_error(ErrorCode::kUnavailable, "drive_id={:x} is unknown", drive_id);
+    co_return make_error(ErrorCode::kUnavailable, "drive_id={:016x} is unknown", drive_id);
   }
   const Endpoint endpoint = context_.groups.get_endpoint(drive_id);
   proto::ListDeletedVolumesRequest request;
@@ -203,7 +203,7 @@ Future<Result<DeletedVolumes::Listing>> DeletedVolumes::fetch_ranges(DriveId dri
       !std::ranges::all_of(listing.recent_ranges, is_valid_range) ||
       (listing.has_more &&
        (listing.ranges.empty() || listing.ranges.back().last_id <= after_volume_id))) {
-    co_return make_error(ErrorCode::kCorruption, "drive_id={:x} lists invalid deleted volumes",
+    co_return make_error(ErrorCode::kCorruption, "drive_id={:016x} lists invalid deleted volumes",
                          drive_id);
   }
   co_return std::move(listing);

@@ -20,7 +20,7 @@ Future<Result<proto::ListRootsResponse>> ReplicaCaller::list_slots(
   }
   if (!is_sorted) {
     co_return make_error(ErrorCode::kCorruption,
-                         "drive_id={:x} lists the roots of group_id={:x} out of order",
+                         "drive_id={:016x} lists the roots of group_id={:x} out of order",
                          replica.drive_id(), replica.group_id());
   }
   co_return page;

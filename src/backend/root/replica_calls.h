@@ -34,7 +34,7 @@ struct ReplicaCaller {
     const DriveId drive_id{relay_id != 0 ? relay_id : request.replica().drive_id()};
     if (groups.find_drive(drive_id) == nullptr) {
       groups.request_refresh();
-      co_return make_error(ErrorCode::kUnavailable, "drive_id={:x} is unknown", drive_id);
+      co_return make_error(ErrorCode::kUnavailable, "drive_id={:016x} is unknown", drive_id);
     }
     const Endpoint endpoint = groups.get_endpoint(drive_id);
     const CallOptions options{.timeout = std::chrono::seconds(2), .waits_while_peer_answers = true};

@@ -56,7 +56,7 @@ RootReplica::RootReplica(ReplicaCaller caller, DriveStore& drive, GroupId group_
       slots_.emplace(volume_id, std::move(slot));
     } else {
       // Catch-up replaces it, as on a rolled-back drive.
-      spdlog::error("drive_id={:x}: the record with key={} is not a valid root",
+      spdlog::error("drive_id={:016x}: the record with key={} is not a valid root",
                     drive.get_drive_id(), record->first);
     }
   }
@@ -132,7 +132,7 @@ Status RootReplica::admit_request(const proto::RootReplicaAddress& address) cons
       (get_state() != proto::GroupMember::IN_SYNC && get_state() != proto::GroupMember::JOINING)) {
     caller_.groups.request_refresh();
     return make_error(ErrorCode::kUnavailable,
-                      "drive_id={:x} has not joined version={} of root group_id={:x}",
+                      "drive_id={:016x} has not joined version={} of root group_id={:x}",
                       drive_.get_drive_id(), address.group_version(), group_id_);
   }
   return {};
@@ -147,7 +147,7 @@ Future<Result<proto::RootSlotResponse>> RootReplica::update_root(proto::UpdateRo
   if (request.lease_epoch() == 0 && !has_root(response->slot()) &&
       !drive_.has_space_for_new_root()) {
     co_return make_error(ErrorCode::kRefused,
-                         "drive_id={:x} has no space for the root of another volume; delete "
+                         "drive_id={:016x} has no space for the root of another volume; delete "
                          "volumes or add larger drives",
                          drive_.get_drive_id());
   }
@@ -170,7 +170,7 @@ Future<Status> RootReplica::merge_roots(proto::MergeRootsRequest request) {
   CO_RETURN_IF_ERROR(admit_request(request.replica()));
   if (!is_authoritative()) {
     co_return make_error(ErrorCode::kUnavailable,
-                         "drive_id={:x} has not caught up in root group_id={:x}",
+                         "drive_id={:016x} has not caught up in root group_id={:x}",
                          drive_.get_drive_id(), group_id_);
   }
   if (request.ByteSizeLong() > kMaxMergeBytes) {

@@ -96,12 +96,13 @@ class RootService final : public ServerService {
           check_member(peer, group, {proto::GroupMember::IN_SYNC, proto::GroupMember::JOINING}));
     }
     if (!context_.drives.contains(drive_id)) {
-      co_return make_error(ErrorCode::kNotFound, "this shard runs without drive_id={:x}", drive_id);
+      co_return make_error(ErrorCode::kNotFound, "this shard runs without drive_id={:016x}",
+                           drive_id);
     }
     if (entry == replicas_.end()) {
       context_.groups.request_refresh();
       co_return make_error(ErrorCode::kUnavailable,
-                           "this shard has no replica of root group_id={:x} on drive_id={:x}",
+                           "this shard has no replica of root group_id={:x} on drive_id={:016x}",
                            address.group_id(), drive_id);
     }
     RootReplica& replica = entry->second;

@@ -45,6 +45,8 @@ api::Drive describe_drive(const stripe::DriveDescription& description) {
     drive.set_allocated_bytes(description.status.allocated_bytes());
   }
   drive.set_group_count(description.group_count);
+  drive.set_path(description.status.path());
+  drive.set_serial_number(description.status.serial_number());
   return drive;
 }
 

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from local_cluster import BINARY, MIB, LocalCluster, run_program, wait_until
+from metrics_client import get_metrics_urls, get_value, scrape_node
 from nbd_client import verify_bytes, write_bytes
 
 
@@ -116,6 +117,40 @@ def test_drive_is_replaced_while_its_server_runs(unstarted_cluster: LocalCluster
     cluster.wait_until_healthy()
     verify_bytes(volume.attach("host1").nbd_uri, data)
     assert cluster.get_pids()["storage0"] == pid
+
+
+def test_reload_stops_reporting_removed_and_failed_drives(unstarted_cluster: LocalCluster) -> None:
+    cluster = unstarted_cluster
+    cluster.start("--storage-drives", 3)
+    node = cluster.get_nodes()["storage0"]
+    drives = {Path(drive["path"]).name: drive
+              for drive in cluster.run_json("drive", "list", "storage0")}
+    assert all(f"drive_id={drive['id']} " in Path(node["log_file"]).read_text()
+               for drive in drives.values())
+    for name in ("drive1.device", "drive2.device"):
+        cluster.run("drive", "remove", "storage0", drives[name]["path"])
+    assert "0 drives with the path" in cluster.run(
+        "drive", "remove", "storage0", "/absent", expected_exit_code=1).stderr
+    cluster.kill_nodes(["storage0"])
+    with open(drives["drive2.device"]["path"], "r+b") as file:
+        file.write(b"x" * MIB)
+    cluster.start_node("storage0")
+    cluster.wait_until_healthy()
+
+    def get_counts() -> tuple[float, float]:
+        text = scrape_node(get_metrics_urls(cluster)["storage0"])
+        return get_value(text, "storage_drives"), get_value(text, "device_failed_shards")
+
+    assert get_counts() == (3, 1)
+    size_bytes = cluster.get_storage_figures("size_bytes")["storage0"]
+    path = Path(node["config_file"])
+    sections = re.split(r"(?m)^(?=\[)", path.read_text())
+    path.write_text("".join(text for text in sections if not re.search("drive[12].device", text)))
+    cluster.signal_nodes(["storage0"], signal.SIGHUP)
+    wait_until(lambda: get_counts() == (1, 0), "the node reports one drive")
+    wait_until(lambda: cluster.get_storage_figures("size_bytes")["storage0"] < 0.75 * size_bytes,
+               "the capacity has fallen")
+    cluster.wait_until_healthy()
 
 
 @pytest.mark.parametrize("role", ["host", "storage"])

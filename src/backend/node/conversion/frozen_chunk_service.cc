@@ -41,7 +41,7 @@ Future<> FrozenChunkService::add_drive(stripe::DeviceStore& drive) {
   Result<std::unique_ptr<FrozenStore>> store =
       co_await FrozenStore::load_store(drive.get_scheduler(), superblock);
   if (!store.is_ok()) {
-    spdlog::error("cannot load the frozen chunks of drive_id={:x}: {}",
+    spdlog::error("cannot load the frozen chunks of drive_id={:016x}: {}",
                   to_integer(drive.get_drive_id()), store.get_status());
     co_return;
   }
@@ -182,7 +182,8 @@ Future<Result<bool>> FrozenChunkService::apply_progress(SharedDrive& shared) {
   stripe::DriveStore::RecordUpdates updates{{kFrozenStoreKey, std::nullopt}};
   status = co_await shared.drive.write_records(std::move(updates));
   CO_RETURN_IF_ERROR(status);
-  spdlog::info("drive_id={:x} has no frozen chunk left", to_integer(shared.drive.get_drive_id()));
+  spdlog::info("drive_id={:016x} has no frozen chunk left",
+               to_integer(shared.drive.get_drive_id()));
   co_return true;
 }
 

@@ -142,7 +142,7 @@ Future<> DriveRepair::rebuild_units() {
     }
     if (status.get_code() != ErrorCode::kNotFound && loop.get_time() >= next_warning_time_) {
       next_warning_time_ = loop.get_time() + kWarningInterval;
-      spdlog::warn("drive_id={:x} could not rebuild its unit of stripe_id={}: {}",
+      spdlog::warn("drive_id={:016x} could not rebuild its unit of stripe_id={}: {}",
                    to_integer(context_.drive.get_drive_id()), request->unit.stripe_id, status);
     }
     co_await loop.sleep_for(kFailureDelay);

@@ -241,7 +241,7 @@ Future<Status> compare_unit_rows(ServerContext& context, StripeId stripe_id,
     CO_RETURN_IF_ERROR(copies);
     if (copies->empty() ||
         !std::ranges::equal(pages->front().pages.get_bytes(), copies->front().pages.get_bytes())) {
-      co_return make_error(ErrorCode::kConflict, "drive_id={:x} lacks row={} of stripe_id={}",
+      co_return make_error(ErrorCode::kConflict, "drive_id={:016x} lacks row={} of stripe_id={}",
                            copy.drive_id, row, stripe_id);
     }
   }

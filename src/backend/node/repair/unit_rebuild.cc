@@ -33,7 +33,7 @@ Future<Result<FetchedUnit>> fetch_unit(ServerContext& context, UnitDescriptor un
   const auto& checksums = response->body.checksums();
   BlockData data{concatenate_buffers(response->payload), {checksums.begin(), checksums.end()}};
   if (data.checksums.size() != unit.unit_page_count) {
-    co_return make_error(ErrorCode::kCorruption, "drive_id={:x} has page_count={}, expected {}",
+    co_return make_error(ErrorCode::kCorruption, "drive_id={:016x} has page_count={}, expected {}",
                          to_integer(source.drive_id), data.checksums.size(), unit.unit_page_count);
   }
   CO_RETURN_IF_ERROR(data.verify_checksums());

@@ -148,7 +148,7 @@ Future<Status> MetadataLog::write_layout() {
 // A full file system must not delay the start. The scrub rewrites all metadata later.
 Future<Status> MetadataLog::repair_page(std::uint64_t device_page, Buffer page) {
   COUNT_PROBE("drive.metadata_page_repaired");
-  spdlog::warn("rewriting the torn or damaged metadata page={} of drive_id={:x}", device_page,
+  spdlog::warn("rewriting the torn or damaged metadata page={} of drive_id={:016x}", device_page,
                to_integer(superblock_.drive_id));
   const Status status =
       co_await device_.try_synced_write(device_page * kBlockSize, std::move(page));

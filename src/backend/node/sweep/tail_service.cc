@@ -24,12 +24,13 @@ TailService::TailService(ServerContext& context, StripeClient& client)
 Status TailService::check_stripe(DriveId drive_id, const StripePointer& stripe) const {
   const auto drive = context_.drives.find(drive_id);
   if (drive == context_.drives.end() || !drive->second->get_failure().is_ok()) {
-    return make_error(ErrorCode::kUnavailable, "the server does not serve drive_id={:x}", drive_id);
+    return make_error(ErrorCode::kUnavailable, "the server does not serve drive_id={:016x}",
+                      drive_id);
   }
   const std::optional<UnitDescriptor> unit = drive->second->find_unit(stripe.id);
   if (!unit) {
-    return make_error(ErrorCode::kNotFound, "drive_id={:x} has no unit of stripe_id={}", drive_id,
-                      stripe.id);
+    return make_error(ErrorCode::kNotFound, "drive_id={:016x} has no unit of stripe_id={}",
+                      drive_id, stripe.id);
   }
   if (unit->group_id != stripe.group_id || unit->stripe_page_count != stripe.page_count) {
     return make_error(ErrorCode::kPermissionDenied,

@@ -140,8 +140,8 @@ Future<Result<Buffer>> TailStore::call_member(DriveId drive_id, StripePointer st
   BlockData pages{concatenate_buffers(response->payload), std::move(run.checksums)};
   if (pages.bytes.get_size() != pages.checksums.size() * kBlockSize ||
       !pages.verify_checksums().is_ok()) {
-    co_return make_error(ErrorCode::kUnavailable, "drive_id={:x} sent wrong pages of stripe_id={}",
-                         drive_id, stripe.id);
+    co_return make_error(ErrorCode::kUnavailable,
+                         "drive_id={:016x} sent wrong pages of stripe_id={}", drive_id, stripe.id);
   }
   COUNT_PROBE("stripe_sweep.tail_read_through_member");
   co_return std::move(pages.bytes);

@@ -77,7 +77,7 @@ void StripeCluster::start_server(TestServer& server) {
       std::make_unique<TestServer::Process>(simulator_, fabric_, PeerIdentity{name, "storage"});
   StripeServerOptions options = options_.server;
   options.requires_capabilities = false;
-  options.mount_points.assign(server.devices.size(), server.mount_point);
+  options.locations.assign(server.devices.size(), {.mount_point = server.mount_point});
   options.shard = {.node_name = name,
                    .rack = server.record.rack(),
                    .incarnation = simulator_.get_random().generate() | 1,
