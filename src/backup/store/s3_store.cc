@@ -6,8 +6,10 @@
 #include <atomic>
 #include <mutex>
 #include <pugixml.hpp>
+#include <ranges>
 #include <thread>
 
+#include "backup/repository_key.h"
 #include "backup/store/object_store.h"
 #include "backup/store/s3_credentials.h"
 #include "base/backoff.h"
@@ -19,6 +21,8 @@ namespace {
 // After this many attempts, a request to a server that has never answered fails, since the address
 // is probably wrong. Any other is reported, and repeated until the deadline.
 constexpr int kSilentAttemptCount = 10;
+// MinIO answers for an object with bit rot as it does under overload, with a Retry-After.
+constexpr int kMaxIsolatedFailureCount = 7;
 constexpr int kMaxRedirectCount = 10;
 
 // Empty if OpenSSL does not provide the algorithm.
@@ -30,6 +34,13 @@ std::string compute_digest(const EVP_MD* algorithm, std::string_view data) {
                  &size_bytes, algorithm, nullptr);
   digest.resize(result == 1 ? size_bytes : 0);
   return digest;
+}
+
+// Servers differ in whether a listing quotes the ETag.
+std::string make_fingerprint(std::uint64_t size_bytes, std::string entity_tag) {
+  std::erase(entity_tag, '"');
+  return entity_tag.empty() ? ""
+                            : fmt::format("{} {}", size_bytes, encode_url_component(entity_tag));
 }
 
 Status convert_response(const HttpRequest& request, const HttpResponse& response,
@@ -70,11 +81,34 @@ class S3Store final : public ObjectStore {
         credentials_(std::move(credentials)) {}
 
   Result<std::string> read_object(const std::string& key) override {
-    return send_request(make_request("GET", key));
+    Result<HttpResponse> response = send_request(make_request("GET", key));
+    RETURN_IF_ERROR(response);
+    return std::move(response->body);
   }
 
-  Status write_object(const std::string& key, std::string_view contents,
-                      ExistingFile existing_object) override {
+  Result<std::string> read_data_object(const std::string& key) override {
+    Backoff backoff = make_backoff();
+    for (int isolated_count = 0;;) {
+      Result<HttpResponse> response =
+          send_request(make_request("GET", key), /*waits_for_outage=*/false);
+      if (response.get_status().get_code() != ErrorCode::kUnavailable) {
+        RETURN_IF_ERROR(response);
+        return std::move(response->body);
+      }
+      if (!send_request(make_request("GET", "config"), /*waits_for_outage=*/false).is_ok()) {
+        RETURN_IF_ERROR(read_object("config"));
+        isolated_count = 0;
+        backoff.reset_delay();
+      } else if (++isolated_count == kMaxIsolatedFailureCount) {
+        return make_damage_error(
+            key, fmt::format("cannot be read, although others can: {}", response.get_status()));
+      }
+      std::this_thread::sleep_for(backoff.take_delay());
+    }
+  }
+
+  Result<std::string> write_object(const std::string& key, std::string_view contents,
+                                   ExistingFile existing_object) override {
     HttpRequest request = make_request("PUT", key);
     request.body = contents;
     request.headers.emplace_back("Content-Type: application/octet-stream");
@@ -85,7 +119,9 @@ class S3Store final : public ObjectStore {
     if (existing_object == ExistingFile::kKeep) {
       request.headers.emplace_back("If-None-Match: *");
     }
-    return send_request(std::move(request)).get_status();
+    const Result<HttpResponse> response = send_request(std::move(request));
+    RETURN_IF_ERROR(response);
+    return make_fingerprint(contents.size(), response->entity_tag);
   }
 
   Status delete_object(const std::string& key) override {
@@ -93,9 +129,16 @@ class S3Store final : public ObjectStore {
     return status.get_code() == ErrorCode::kNotFound ? Status() : status;
   }
 
-  Result<std::vector<std::string>> list_objects(const std::string& directory) override {
+  Result<std::vector<std::string>> list_objects(const std::string& prefix) override {
+    const Result<Fingerprints> fingerprints = list_fingerprints(prefix);
+    RETURN_IF_ERROR(fingerprints);
+    const auto names = std::views::keys(*fingerprints);
+    return std::vector<std::string>(names.begin(), names.end());
+  }
+
+  Result<Fingerprints> list_fingerprints(const std::string& directory) override {
     const std::string prefix = prefix_ + directory;
-    std::vector<std::string> names;
+    Fingerprints fingerprints;
     std::string token;
     while (true) {
       // libcurl signs the query as it is, so its keys must be sorted.
@@ -104,19 +147,21 @@ class S3Store final : public ObjectStore {
           "?{}list-type=2&prefix={}",
           token.empty() ? "" : fmt::format("continuation-token={}&", encode_url_component(token)),
           encode_url_component(prefix));
-      const Result<std::string> body = send_request(request);
-      RETURN_IF_ERROR(body);
+      const Result<HttpResponse> response = send_request(request);
+      RETURN_IF_ERROR(response);
       pugi::xml_document document;
-      bool is_valid = document.load_buffer(body->data(), body->size());
+      bool is_valid = document.load_buffer(response->body.data(), response->body.size());
       const pugi::xml_node page = document.child("ListBucketResult");
       for (const pugi::xml_node object : page.children("Contents")) {
         const std::string_view key = object.child_value("Key");
         is_valid = is_valid && key.starts_with(prefix);
-        names.emplace_back(is_valid ? key.substr(prefix.size()) : "");
+        fingerprints.emplace(
+            is_valid ? key.substr(prefix.size()) : "",
+            make_fingerprint(object.child("Size").text().as_ullong(), object.child_value("ETag")));
       }
       const std::string_view truncation = page.child_value("IsTruncated");
       if (is_valid && truncation == "false") {
-        return names;
+        return fingerprints;
       }
       const std::string previous = std::exchange(token, page.child_value("NextContinuationToken"));
       if (!is_valid || token.empty() || token == previous) {
@@ -168,10 +213,15 @@ class S3Store final : public ObjectStore {
     }
   }
 
-  Result<std::string> send_request(HttpRequest request) {
+  Backoff make_backoff() const {
+    return {options_.max_retry_delay / 128, options_.max_retry_delay};
+  }
+
+  // It always repeats a request that has timed out.
+  Result<HttpResponse> send_request(HttpRequest request, bool waits_for_outage = true) {
     request.headers.push_back("x-amz-content-sha256: " +
                               absl::BytesToHexString(compute_digest(EVP_sha256(), request.body)));
-    Backoff backoff(options_.max_retry_delay / 128, options_.max_retry_delay);
+    Backoff backoff = make_backoff();
     request.stall_timeout = options_.stall_timeout;
     for (int attempt_count = 1;; ++attempt_count) {
       const S3Credentials credentials = refresh_credentials();
@@ -180,7 +230,7 @@ class S3Store final : public ObjectStore {
                           ? convert_response(request, *response, credentials.is_from_file)
                           : response.get_status();
       if (status.is_ok()) {
-        return std::move(response->body);
+        return response;
       }
       const bool is_timeout = status.get_code() == ErrorCode::kTimeout;
       const bool is_transient = is_timeout || status.get_code() == ErrorCode::kUnavailable;
@@ -189,7 +239,7 @@ class S3Store final : public ObjectStore {
       const Duration delay =
           std::max(backoff.take_delay(), response.is_ok() ? response->retry_delay : Duration());
       if (!is_transient || (attempt_count >= kSilentAttemptCount && !has_answered_) ||
-          delay >= deadline_.get_remaining_time()) {
+          delay >= deadline_.get_remaining_time() || (!is_timeout && !waits_for_outage)) {
         return status;
       }
       if (attempt_count == kSilentAttemptCount) {

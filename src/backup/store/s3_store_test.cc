@@ -90,6 +90,18 @@ TEST_F(S3StoreTest, RequestOutlastsAnOutageOfAServerThatHasAnswered) {
   EXPECT_TRUE(store_->read_object("key").is_ok());
 }
 
+TEST_F(S3StoreTest, DataObjectIsDamagedOnlyIfItAloneKeepsFailing) {
+  // A request for `config` follows each failure, and is repeated during the outage.
+  start_server([](std::size_t index) {
+    return index < 30                      ? Response{503}
+           : index >= 32 && index % 2 == 0 ? Response{503, "Retry-After: 60\r\n"}
+                                           : Response();
+  });
+  EXPECT_TRUE(store_->read_data_object("key").is_ok());
+  EXPECT_EQ(store_->read_data_object("key").get_status().get_code(), ErrorCode::kCorruption);
+  EXPECT_THAT(stop_server().back(), testing::StartsWith("GET /bucket/config "));
+}
+
 TEST_F(S3StoreTest, ServerThatHasNeverAnsweredFailsTheRequestBeforeTheDeadline) {
   start_server([](std::size_t) { return Response(); });
   stop_server();
