@@ -30,8 +30,8 @@ MINIMA = {
     "one_volume_write_mb": 1500, "one_volume_read_mb": 2500, "all_volumes_write_mb": 2200,
     "all_volumes_read_mb": 3200, "cold_read_iops": 150_000, "paid_share_beside_scan": 0.99,
     "rate_share_at_60_percent": 0.5, "rate_share_at_80_percent": 0.25, "fill_at_stop": 0.9}
-# An idle volume merges its runs once they have this part of its blocks.
-IDLE_MERGE_DIVISOR = 128
+# An idle volume merges its runs once they have a 64th of its live blocks, which include them.
+IDLE_MERGE_DIVISOR = 63
 LIGHT_WRITES = {"requests_per_second": 5}
 # A light volume's longest dirty time and checkpoint interval pass twice.
 LIGHT_LOAD_SECONDS = 660

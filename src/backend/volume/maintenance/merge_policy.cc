@@ -6,9 +6,10 @@ namespace twinblk::stripe {
 namespace {
 
 // Until a merge, a block that a change replaces in a leaf counts as live. So the unmerged blocks
-// are limited to a part of the live ones.
-constexpr std::uint64_t kBusyLiveDivisor = 16;
-constexpr std::uint64_t kIdleLiveDivisor = 128;
+// are limited to these parts of the live ones, and of the garbage allowance.
+constexpr double kMaxBusyFraction = 1.0 / 8;
+constexpr double kMaxIdleFraction = 1.0 / 64;
+constexpr double kMaxAllowanceFraction = 0.5;
 // The next holder loads the runs before its first read.
 constexpr std::uint64_t kMaxUnmergedBlockCount = 4'000'000;
 // A merge is cheap if it has this many blocks for each leaf beyond cheap_leaf_count.
@@ -19,9 +20,13 @@ std::uint64_t count_unmerged_blocks(const VolumeContext& context) {
 }
 
 bool exceeds_block_limit(const VolumeContext& context, bool is_idle) {
-  const std::uint64_t max_count = std::min(context.stripes.get_totals().live_page_count /
-                                               (is_idle ? kIdleLiveDivisor : kBusyLiveDivisor),
-                                           kMaxUnmergedBlockCount);
+  const double allowance =
+      context.garbage.get_allowance(context.store.get_policy().garbage_allowance);
+  const double fraction =
+      std::min(is_idle ? kMaxIdleFraction : kMaxBusyFraction, kMaxAllowanceFraction * allowance);
+  const auto live_count = static_cast<double>(context.stripes.get_totals().live_page_count);
+  const std::uint64_t max_count =
+      std::min(static_cast<std::uint64_t>(fraction * live_count), kMaxUnmergedBlockCount);
   return count_unmerged_blocks(context) >=
          std::max(max_count, context.options.min_merged_block_count);
 }

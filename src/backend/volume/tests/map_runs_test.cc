@@ -101,14 +101,15 @@ TEST_F(MapRunsTest, RunsOfTheSameBlocksAreRewrittenAsOne) {
   EXPECT_THAT(read_values({1000, 3}), ElementsAre(10, 40, 10));
 }
 
-TEST_F(MapRunsTest, BusyVolumeKeepsLessThanASixteenthInRunsAndAnIdleOneMergesThem) {
+TEST_F(MapRunsTest, BusyVolumeKeepsHalfOfItsAllowanceInRunsAndAnIdleOneMergesThem) {
+  storage.policy.garbage_allowance = 0.11;
   std::uint64_t max_live_bytes = 0;
-  for (std::uint64_t offset = 0; offset < 100; ++offset) {
+  for (std::uint64_t offset = 0; offset < 90; ++offset) {
     write_scattered_blocks(offset, 11);
     max_live_bytes = std::max(max_live_bytes, get_volume().get_usage().live_bytes);
   }
-  EXPECT_GT(max_live_bytes, (kBlockCount + kBlockCount / 32) * kBlockSize);
-  EXPECT_LE(max_live_bytes, (kBlockCount + kBlockCount / 15) * kBlockSize);
+  EXPECT_GT(max_live_bytes, kBlockCount * 104 / 100 * kBlockSize);
+  EXPECT_LE(max_live_bytes, kBlockCount * 106 / 100 * kBlockSize);
   ASSERT_THAT(read_last_checkpoint().run_pages, Not(IsEmpty()));
   simulator.run_for(3 * options.idle_interval);
   expect_merged_leaves();
