@@ -10,6 +10,9 @@ was 3 KB and 5 µs, with bounded memory and a first read within 2 s of a failove
 The checkpoint has five jobs, and only the last needs the leaves: it bounds the chain of records, makes new stripes
 collectable, publishes the watermark, frees the overlay's memory, and finds the overwritten blocks.
 
+In `full-host-large --scale 0.25` the map is a smaller matter. One profile of the back thread at 98acf307 (43,000 samples) gave it 11%: the overlay 3.9,
+the read path 1.9, merges 1.6, the stripe table 1.1, encoding and decoding leaves 1.0, stripe batches 1.0, and collection 0.6. An index within each leaf could save about 0.5%, and was not built.
+
 ## Options
 
 `StripeCostTest.DISABLED_MeasureLargeMap` with `TWINBLK_BLOCK_COUNT=67108864`: 256 GiB on the fake store, 8+3,
@@ -20,7 +23,7 @@ machine, without a network.
 |---|---|---|---|
 | Merge at every checkpoint (`TWINBLK_USES_RUNS=0`) | 10,997 B, 19 and 25 µs | 18,328 B, 61 µs | |
 | The unmerged changes as deferred entries in the checkpoint (9879e174) | 1,160 B, 7.7 µs | 5,109 B, 31 µs | 0.29 s |
-| **Runs in map pages** | **382 B, 3.2 and 4.2 µs** | **3,036 B, 25 µs** | 0.33 to 0.43 s, for 3.6 million |
+| **Runs in map pages** | **382 B, 3.2 to 4.2 µs** | **3,036 B, 25 µs**; with the final limits 2,784 B | 0.33 to 0.43 s, for 3.6 million |
 | Only a larger overlay, replayed from the records (not built) | Calculated: 520 B with 40 commits for a merge | Calculated: 6,400 B | 0.5 s for 3 million |
 
 - **The larger overlay** needs no format, and would be enough for a steady writer with long spans. But only a
@@ -47,19 +50,27 @@ The scenario used to measure only the checkpoint at a detach. That would now lea
 
 | A merge is due at | Why |
 |---|---|
-| A sixteenth of the live blocks | The overwritten blocks count as live until then. See the next table |
-| A 128th when idle or detached | Nothing else would free them. It keeps the space at rest within 0.8% |
+| An eighth of the live blocks, or half of the garbage allowance | The overwritten blocks count as live until then, so the estimate of the garbage may be wrong by that much |
+| A 64th when idle or detached | Nothing else would free them. It keeps the space at rest within 1.6% |
 | 4 million blocks | 76 MB and 0.4 s of a load, beside up to 3 million replayed entries |
 | 128 leaves, plus one for 64 blocks | Such a merge costs less than 1.3 MB plus 150 B a block, so sequential writes and small volumes keep exact counts |
 
-The fear was that collection would choose worse victims, since it sees overwrites later. It does not. `StripeCostTest` with 4 GiB
-(`TWINBLK_BLOCK_COUNT=1048576 TWINBLK_WARMUP_COUNT=2`) gives device bytes for a write, the highest raw bytes for a live byte, and the test's CPU time:
+I expected runs to cost copies, since collection sees overwrites later, and calculated a best limit of an eighth of the allowance. That was wrong.
+Only the ranking of victims is stale: a round looks each block up in the runs, and drops the dead ones. `StripeCostTest` with 4 GiB
+(`TWINBLK_BLOCK_COUNT=1048576`), changed to an allowance of 15% and a checkpoint after each 1,024th of the volume, gives these device bytes for a write. The space was the same in all.
+
+| Limit, as a part of the allowance | No runs | 1/16 | 1/8 | 1/4 | 1/2 | 1 |
+|---|---|---|---|---|---|---|
+| Uniform | 76,491 | 67,735 | 65,918 | 62,538 | 60,444 | |
+| Skewed | 62,448 | | 49,038 | | 39,711 | 36,214 |
+
+Unchanged, with `TWINBLK_WARMUP_COUNT=2`, it is a busy volume. These are its device bytes for a write, its highest raw bytes for a live byte, and the test's CPU time:
 
 | | 98acf307 | Sorted arrays alone | And runs |
 |---|---|---|---|
-| Uniform | 15,365; 2.074; 11.8 s | 15,365; 2.074; 11.7 s | 14,901; 2.074; 9.3 s |
-| Skewed | 12,516; 2.075; 10.1 s | 12,516; 2.075; 10.5 s | 12,001; 2.074; 6.6 s |
-| Uniform, allowance 100% | 9,427; 2.763; 7.3 s | 9,427; 2.763; 8.1 s | 9,007; 2.764; 5.3 s |
+| Uniform | 15,365; 2.074; 11.8 s | 15,365; 2.074; 11.7 s | 14,689; 2.074; 9.0 s |
+| Skewed | 12,516; 2.075; 10.1 s | 12,516; 2.075; 10.5 s | 11,255; 2.074; 5.6 s |
+| Uniform, allowance 100% | 9,427; 2.763; 7.3 s | 9,427; 2.763; 8.1 s | 8,854; 2.764; 5.8 s |
 
 ## The overlay's structure
 
@@ -69,7 +80,7 @@ both structures wait for about three cache misses.
 
 ## What got worse
 
-- `used_bytes` and the snapshots' bytes lag: by up to 0.8% of a large volume at rest, where they were exact.
+- `used_bytes` and the snapshots' bytes lag: by up to 1.6% of a large volume at rest, where they were exact.
 - A lost run page counts as a lost checkpoint, where a lost leaf costs only its blocks. Treating its blocks as lost would make that permanent
   at the next merge, although a drive may return. This adds at most 8 stripes, plus one for each 370,000 changes, to those whose loss refuses the volume; a busy volume
   already had up to 3,000. A holder replaces a lost page within eight checkpoints. A salvage reads the summaries of the checkpoint's stripes.
