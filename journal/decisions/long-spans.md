@@ -40,6 +40,15 @@ at 0.4 s, of which about 0.05 merges undersized stripes. It is the price of the 
 urgent destage, so each volume sits at its limit, which is a fifth of the allowance and 16 stripes above it. For 60 volumes those stripes are 3.9 GB beside 12.9 GB of live data, but 0.1% in production.
 A smaller limit would throttle small volumes at each checkpoint, so it stays. A steady writer's destage is no longer urgent, so collection does not yield to it.
 
+## One steady volume
+
+`bench/cliffs.py steady-writer` writes 1,000 Zipf-distributed blocks a second for 180 s to an empty volume, so it has no collection. One run of each, at the same time on four shared CPUs:
+
+| | Bytes sent to the backend for a byte | The back thread's µs for a write, with its idle work |
+|---|---|---|
+| 98acf307 | 0.98 | 33.1 |
+| Spans of 60 s | 0.84 | 29.2 |
+
 ## Decisions
 
 | Question | Choice | Rejected |

@@ -33,7 +33,7 @@ class DestagePacer {
   const VolumeRate& get_rate() const { return rate_; }
   bool is_under_pressure() const;
   // Nothing unless the writer is steady, as of the last update_rate().
-  const std::optional<SteadySpanLimits>& get_steady_limits() const { return steady_limits_; }
+  const std::optional<SpanLimits>& get_steady_limits() const { return steady_limits_; }
   // True if admission may be slowing the guest's writes.
   bool is_behind() const;
   // Destage has just freed `io_count` paid I/Os, which took `duration`.
@@ -70,7 +70,7 @@ class DestagePacer {
   Sequence metered_sequence_ = index_.get_committed_sequence();  // Of the next two.
   qos::RateMeter paid_io_meter_{kMeterTimeConstant};
   qos::RateMeter cost_meter_{kMeterTimeConstant};
-  std::optional<SteadySpanLimits> steady_limits_;
+  std::optional<SpanLimits> steady_limits_;
   double backlog_share_ = 0;  // For VolumeRate::destage_share.
   double overhead_ratio_ = 0;
   BackendThrottling throttling_;

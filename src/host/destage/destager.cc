@@ -162,9 +162,8 @@ bool Destager::is_backlog_awaited() const {
 }
 
 bool Destager::is_span_full() const {
-  const std::optional<SteadySpanLimits>& limits = pacer_.get_steady_limits();
-  return limits &&
-         get_size_after(index_.get_destaged_sequence()).divide_by(limits->start_size) >= 1;
+  const SpanLimits limits = pacer_.get_steady_limits().value_or(kMaxSpanLimits);
+  return get_size_after(index_.get_destaged_sequence()).divide_by(limits.start_size) >= 1;
 }
 
 // False if an operator or the volume's health may be waiting for the backlog.
@@ -268,8 +267,8 @@ Future<> Destager::wait_for_round(double staged_fraction) {
       progress_.start_time +
       qos::to_duration(staged_fraction * qos::to_seconds(progress_.duration));
   while (loop_.get_time() < due_time && !is_commit_urgent() && may_extend_span()) {
-    const std::optional<SteadySpanLimits>& limits = pacer_.get_steady_limits();
-    if (limits && get_size_after(progress_.end).divide_by(limits->growth_size) >= staged_fraction) {
+    const SpanLimits limits = pacer_.get_steady_limits().value_or(kMaxSpanLimits);
+    if (get_size_after(progress_.end).divide_by(limits.growth_size) >= staged_fraction) {
       co_return;
     }
     COUNT_PROBE("host.destage_round_delayed");

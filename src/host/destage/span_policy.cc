@@ -9,8 +9,6 @@ namespace {
 constexpr SpanSize kMaxShortSize{kGiB, kMaxCreditedRecordCount};
 // Keeps the commits of a small budget from becoming smaller than one record.
 constexpr std::uint64_t kMinSpanCostBytes = 256 * kKiB;
-// With the writes during its destage, such a span is re-mirrored within 120 s at 200 MB/s.
-constexpr std::uint64_t kMaxStartCostBytes = 8 * kGiB;
 constexpr std::uint64_t kMaxLongCostBytes = 10 * kGiB;
 
 // Fractions of the budget and of the record limit. Admission delays writes from 0.5 on.
@@ -51,16 +49,17 @@ double SpanSize::divide_by(SpanSize limit) const {
                   static_cast<double>(record_count) / static_cast<double>(limit.record_count + 1));
 }
 
-SteadySpanLimits compute_steady_limits(const DirtyUsage& usage, std::uint64_t paid_iops,
-                                       double cost_bytes_per_second) {
+SpanLimits compute_steady_limits(const DirtyUsage& usage, std::uint64_t paid_iops,
+                                 double cost_bytes_per_second) {
   const double fraction = compute_start_fraction(static_cast<double>(usage.budget_bytes) /
                                                  std::max(cost_bytes_per_second, 1.0));
   const std::uint64_t record_limit = compute_record_limit(usage.budget_bytes, paid_iops);
-  const SpanSize start{std::min(scale_count(usage.budget_bytes, fraction), kMaxStartCostBytes),
-                       std::min(scale_count(record_limit, kMaxStartFraction),
-                                record_limit / kPressureDivisor + kMaxCreditedRecordCount)};
+  const SpanSize start{
+      std::min(scale_count(usage.budget_bytes, fraction), kMaxSpanLimits.start_size.cost_bytes),
+      std::min(scale_count(record_limit, kMaxStartFraction),
+               record_limit / kPressureDivisor + kMaxCreditedRecordCount)};
   const SpanSize growth{std::min(scale_count(usage.budget_bytes, kMaxGrowthFraction),
-                                 scale_count(start.cost_bytes, kDestageTimeFraction)),
+                                 kMaxSpanLimits.growth_size.cost_bytes),
                         std::min(scale_count(record_limit, kMaxUncreditedFraction) +
                                      kMaxCreditedRecordCount - start.record_count,
                                  scale_count(start.record_count, kDestageTimeFraction))};

@@ -24,16 +24,19 @@ struct SpanSize {
   double divide_by(SpanSize limit) const;
 };
 
-// A writer is steady if it stays within its paid rate, and the backend does not delay it.
-struct SteadySpanLimits {
+struct SpanLimits {
   SpanSize start_size;  // A span starts at this backlog.
   // The span is staged before later records reach this size, so admission delays no write.
   SpanSize growth_size;
 };
 
-// `cost_bytes_per_second` is the guest's recent rate.
-SteadySpanLimits compute_steady_limits(const DirtyUsage& usage, std::uint64_t paid_iops,
-                                       double cost_bytes_per_second);
+// These hold for any writer. Together they are re-mirrored within 120 s at 200 MB/s.
+inline constexpr SpanLimits kMaxSpanLimits{{8 * kGiB, UINT32_MAX}, {6 * kGiB, UINT32_MAX}};
+
+// A writer is steady if it stays within its paid rate, and the backend does not delay it.
+// `cost_bytes_per_second` is its recent rate.
+SpanLimits compute_steady_limits(const DirtyUsage& usage, std::uint64_t paid_iops,
+                                 double cost_bytes_per_second);
 
 enum class SpanKind : std::uint8_t {
   kShort,   // Admission can credit all of it, and release 0.1.0 has the same limits.

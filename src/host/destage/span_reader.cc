@@ -87,9 +87,7 @@ Future<Result<std::vector<Extent>>> SpanReader::read_round(std::uint64_t max_io_
     io_count += count_paid_ios(count * kBlockSize);
   }
   const std::span extents = std::span(extents_).subspan(first_index, taken_count_ - first_index);
-  // They are a few sorted runs, unless the round is repeated.
-  std::ranges::stable_sort(extents, {},
-                           [](const DirtyExtent& extent) { return extent.range.first; });
+  std::ranges::sort(extents, {}, [](const DirtyExtent& extent) { return extent.range.first; });
   Result<std::vector<Extent>> round = co_await read_extents(extents);
   if (is_log_damage(round.get_status()) && follows_damage_) {
     std::vector<DirtyExtent> failed_blocks;

@@ -57,7 +57,7 @@ class LongSpanTest : public ScriptedFixture {
   std::uint64_t write_count_ = 0;
 };
 
-MATCHER_P2(IsBetween, low, high, "") {
+MATCHER_P2(is_between, low, high, "") {
   *result_listener << "duration_ms=" << arg / 1ms;
   return arg >= low && arg <= high;
 }
@@ -65,7 +65,7 @@ MATCHER_P2(IsBetween, low, high, "") {
 TEST_F(LongSpanTest, LightVolumeAbsorbsTheOverwritesOfTheLongestDelay) {
   block_count_ = 2 * kRecordBlockCount;
   start_cluster();
-  EXPECT_THAT(write_until_commit(500ms), IsBetween(30s, 31s));
+  EXPECT_THAT(write_until_commit(500ms), is_between(30s, 31s));
   EXPECT_EQ(count_destaged_blocks(), block_count_);
 }
 
@@ -81,15 +81,15 @@ TEST_F(LongSpanTest, SpanStartsAfterTheLastWrite) {
 TEST_F(LongSpanTest, SpansAreShortUntilTheUpgradeIsFinalized) {
   options.is_finalized = false;
   start_cluster();
-  EXPECT_THAT(write_until_commit(kBusyInterval), IsBetween(1s, 1300ms));
+  EXPECT_THAT(write_until_commit(kBusyInterval), is_between(1s, 1300ms));
 }
 
 TEST_F(LongSpanTest, BusyVolumeIsDestagedInSpacedRounds) {
   start_cluster();
-  EXPECT_THAT(write_until_stripes(1024), IsBetween(6s, 6300ms));
-  EXPECT_THAT(write_until_stripes(2048), IsBetween(600ms, 1s));
-  EXPECT_THAT(write_until_stripes(3072), IsBetween(600ms, 1s));
-  EXPECT_THAT(write_until_commit(kBusyInterval), IsBetween(600ms, 1s));
+  EXPECT_THAT(write_until_stripes(1024), is_between(6s, 6300ms));
+  EXPECT_THAT(write_until_stripes(2048), is_between(600ms, 1s));
+  EXPECT_THAT(write_until_stripes(3072), is_between(600ms, 1s));
+  EXPECT_THAT(write_until_commit(kBusyInterval), is_between(600ms, 1s));
 }
 
 TEST_F(LongSpanTest, SpanOfASmallBudgetExceedsAQuarterAndDelaysNoWrite) {
@@ -114,7 +114,7 @@ TEST_F(LongSpanTest, SpanIsReadInTheOrderOfTheLog) {
   const std::uint64_t read_count = device.get_counters().read_count;
   ASSERT_OK(run_operation(destage_volume()));
   EXPECT_LT(device.get_counters().read_count - read_count, kRecordCount / 12);
-  EXPECT_EQ(read_backend_block(2 * 1201), 1);
+  EXPECT_EQ(read_backend_block(2402), 1);
 }
 
 enum class SpanEvent : std::uint8_t { kSnapshot, kDetach, kDrain, kLostMirror };
@@ -164,7 +164,7 @@ TEST_P(SpanEventTest, BacklogIsDestagedAtOnce) {
          simulator->get_elapsed_time() < start_time + kTimeout) {
     simulator->run_for(50ms);
   }
-  EXPECT_THAT(simulator->get_elapsed_time() - start_time, IsBetween(0s, 2s));
+  EXPECT_THAT(simulator->get_elapsed_time() - start_time, is_between(0s, 2s));
 }
 
 INSTANTIATE_TEST_SUITE_P(Events, SpanEventTest,
