@@ -27,6 +27,11 @@ struct VolumeOptions {
   std::uint32_t stripe_data_page_count = 1024;
   // The period over which a volume counts as idle, and the longest delay of a checkpoint.
   Duration idle_interval = std::chrono::minutes(5);
+  // A checkpoint writes no run for changes to at most `cheap_leaf_count` leaves, unless they have
+  // fewer than `min_merged_block_count` blocks. Simulations change both, to reach runs with a small
+  // map.
+  std::uint64_t cheap_leaf_count = 128;
+  std::uint64_t min_merged_block_count = 0;
 };
 
 // What a completed commit states.
@@ -45,16 +50,15 @@ struct MapDigest {
 };
 
 struct VolumeUsage {
-  // Of guest blocks. A block that was overwritten or discarded counts until the next checkpoint.
+  // Of guest blocks. A block that was overwritten or discarded counts until the next merge of the
+  // map's leaves.
   std::uint64_t live_bytes = 0;
   std::uint64_t stored_bytes = 0;  // Of all pages of the live stripes.
   std::uint64_t raw_bytes = 0;     // The same with parity and padding.
   std::uint64_t stripe_count = 0;
-  // The part of live_bytes that only snapshots see, as of the last checkpoint.
+  // The part of live_bytes that only snapshots see, as of the last merge.
   std::uint64_t snapshot_bytes = 0;
   bool is_known = false;  // False until the map is loaded.
-  // The garbage far exceeds that of an idle volume, and collect_before_release() would leave it.
-  bool has_retained_garbage = false;
 };
 
 // A lease holder's access to a volume on the stripe backend, used by one thread. It checkpoints
@@ -125,11 +129,10 @@ class StripeVolume {
   // States that `version` is stored outside the storage nodes, which allows deletions (B7).
   virtual void record_anchor(RootVersion version) = 0;
 
-  // Collects down to the allowance of an idle volume, unless `may_retain_garbage` is set, there is
-  // much garbage and the cluster has enough space. It completes when the removed stripes are
+  // Collects down to the allowance of an idle volume. It completes when the removed stripes are
   // deleted and a root names an anchored checkpoint that covers every stripe so far. The caller
   // keeps anchoring commits meanwhile. Abandoning it is harmless.
-  virtual Future<Status> collect_before_release(bool may_retain_garbage = true) = 0;
+  virtual Future<Status> collect_before_release() = 0;
 
   // Rewrites the stripes of these groups in the background, unless the cluster is nearly full.
   virtual void set_closed_groups(std::set<GroupId> group_ids) = 0;

@@ -71,7 +71,7 @@ TEST_F(StripeDestageTest, DirtyDataIsCommittedWithinTheDelayAndNotBefore) {
 // B3. The backlog needs several commits, and later records overwrite each block of the first ones.
 TEST_F(StripeDestageTest, RootIsTheVolumeAsOfItsDestagedSequence) {
   constexpr std::uint64_t kBlockCount = 7;
-  constexpr std::uint64_t kWriteCount = 120;
+  constexpr std::uint64_t kWriteCount = 155;
   start_cluster();
   set_backend_reachable(*owner, false);
   for (std::uint64_t sequence = 1; sequence <= kWriteCount; ++sequence) {
@@ -247,7 +247,7 @@ TEST_F(StripeDestageTest, OverwriteOfAnUnreadableRecordLetsDestageContinue) {
     }
   }
   const std::uint64_t failure_count = get_probe_counter("host.destage_round_failed");
-  for (std::uint64_t block = 1; block <= 64; ++block) {
+  for (std::uint64_t block = 1; block <= 128; ++block) {
     ASSERT_OK(write_block(*owner, block, 1));
   }
   ASSERT_GT(get_probe_counter("host.destage_round_failed"), failure_count);
@@ -257,11 +257,10 @@ TEST_F(StripeDestageTest, OverwriteOfAnUnreadableRecordLetsDestageContinue) {
   EXPECT_EQ(read_block(*owner, 0), 2);
 }
 
-// RetainedGarbageTest covers a volume with more than 16 stripes of garbage above the allowance.
-TEST_F(StripeDestageTest, DetachCollectsASmallAmountOfGarbage) {
+TEST_F(StripeDestageTest, DetachCollectsTheGarbage) {
   start_cluster();
   ASSERT_NO_FATAL_FAILURE(write_range({0, 2048}, 1));
-  for (std::uint64_t block = 0; block < 2048; block += 4) {
+  for (std::uint64_t block = 0; block < 2048; block += 3) {
     ASSERT_OK(write_block(*owner, block, 2));
   }
   ASSERT_NO_FATAL_FAILURE(detach_and_release());
