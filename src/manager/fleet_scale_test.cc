@@ -1,4 +1,5 @@
 #include "manager/test_fixture.h"
+#include "proto/host_poll.pb.h"
 
 namespace twinblk {
 namespace {
@@ -64,8 +65,18 @@ TEST_F(FleetScaleTest, SyncNeedsNoStoreAccessAndStatusStaysBounded) {
   for (int index = 0; index < kHostCount; ++index) {
     ASSERT_EQ(call_manager<proto::SyncHostResponse>(1, request)->volumes_size(), 0);
   }
+  const Duration poll_start_time = simulator.get_elapsed_time();
+  EXPECT_LT(poll_start_time - start_time, std::chrono::seconds(1));
+
+  proto::PollHostRequest poll;
+  poll.mutable_sync()->set_name("host1");
+  poll.set_synced_revision(server.get_revision());
+  const auto poll_start = std::chrono::steady_clock::now();
+  for (int index = 0; index < kHostCount; ++index) {
+    ASSERT_FALSE(call_manager<proto::PollHostResponse>(1, poll)->has_changes());
+  }
   const auto status_start = std::chrono::steady_clock::now();
-  EXPECT_LT(simulator.get_elapsed_time() - start_time, std::chrono::seconds(1));
+  EXPECT_LT(simulator.get_elapsed_time() - poll_start_time, std::chrono::seconds(1));
 
   const api::ClusterStatus status = get_status();
   EXPECT_EQ(status.volume_count(), kVolumeCount);
@@ -73,7 +84,8 @@ TEST_F(FleetScaleTest, SyncNeedsNoStoreAccessAndStatusStaysBounded) {
   const auto record_duration = [](const std::string& name, Duration duration) {
     RecordProperty(name, static_cast<int>(duration / std::chrono::microseconds(1)));
   };
-  record_duration("sync_us", (status_start - sync_start) / kHostCount);
+  record_duration("sync_us", (poll_start - sync_start) / kHostCount);
+  record_duration("poll_us", (status_start - poll_start) / kHostCount);
   record_duration("status_us", std::chrono::steady_clock::now() - status_start);
 }
 

@@ -329,7 +329,7 @@ class ActiveManager final : public Manager {
   }
   Future<Result<api::ClusterStatus>> get_status(api::GetStatusRequest /*request*/,
                                                 Duration timeout) override {
-    return limit_duration(context_.loop, timeout, collect_cluster_status(services_));
+    return limit_duration(context_.loop, timeout, collect_cluster_status(services_, host_volumes_));
   }
   Future<Result<api::BackupMetadataResponse>> back_up_metadata(
       api::BackupMetadataRequest /*request*/, Duration timeout) override {
@@ -396,6 +396,7 @@ class ActiveManager final : public Manager {
   std::optional<VolumeRoots> volume_roots_;
   AdminServices services_;
   bool has_stored_revocations_;
+  HostVolumeIndex host_volumes_{context_.cache};
   std::optional<RootMaintenance> root_maintenance_;
   Future<> reference_maintenance_;
   Converter converter_{services_};

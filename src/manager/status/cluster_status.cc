@@ -101,15 +101,16 @@ void add_journal_warnings(const FleetSurvey& survey, admin::v1::ClusterStatus& s
   }
 }
 
-void add_nodes(const ManagerContext& context, const FleetSurvey& survey, const Status& visibility,
-               admin::v1::ClusterStatus& status, std::vector<Problem>& problems) {
+void add_nodes(const ManagerContext& context, HostVolumeIndex& index, const FleetSurvey& survey,
+               const Status& visibility, admin::v1::ClusterStatus& status,
+               std::vector<Problem>& problems) {
   const MetadataCache& cache = context.cache;
   for (const auto& [name, record] : cache.get_nodes()) {
     if (record.is_removed()) {
       continue;
     }
     admin::v1::Node& node = *status.add_nodes() = describe_node(record);
-    node.set_attached_paid_iops(sum_attached_paid_iops(cache, name));
+    node.set_attached_paid_iops(index.get_host(record).attached_paid_iops);
     node.set_max_paid_iops(get_max_paid_iops(record));
     if (node.attached_paid_iops() >
         qos::kHostShardIops * static_cast<std::uint64_t>(record.shards_size())) {
@@ -328,7 +329,8 @@ void set_health(admin::v1::ClusterStatus& status, std::vector<Problem> problems)
 
 }  // namespace
 
-Future<Result<admin::v1::ClusterStatus>> collect_cluster_status(AdminServices& services) {
+Future<Result<admin::v1::ClusterStatus>> collect_cluster_status(AdminServices& services,
+                                                                HostVolumeIndex& index) {
   ManagerContext& context = services.context;
   const MetadataCache& cache = context.cache;
   Future<std::vector<Status>> member_check = context.store.list_member_errors();
@@ -340,7 +342,7 @@ Future<Result<admin::v1::ClusterStatus>> collect_cluster_status(AdminServices& s
   Future<MasterKeyReport> key_check = check_master_keys(context);
   Future<NodeVersions> version_check = collect_node_versions(context, /*asks_every_node=*/false);
   Future<RedundancyReport> backend_check = services.placement.check_redundancy();
-  SurveyPlan plan = co_await plan_survey(context, list_fleet_shards(cache));
+  SurveyPlan plan = co_await plan_survey(context, index, list_fleet_shards(cache));
   Future<std::vector<std::string>> certificate_check =
       list_expiring_certificates(context, std::move(plan.certificate_lifetimes));
   std::set<ShardId> unanswered_shards;
@@ -402,7 +404,7 @@ Future<Result<admin::v1::ClusterStatus>> collect_cluster_status(AdminServices& s
   }
   add_schedule_failures(services.schedule_failures, status);
   status.mutable_warnings()->Add(keys.warnings.begin(), keys.warnings.end());
-  add_nodes(context, survey, visibility, status, problems);
+  add_nodes(context, index, survey, visibility, status, problems);
   add_versions(context, versions, status);
   add_storage_usage(backend.load, status, problems);
   status.mutable_warnings()->Add(backend.warnings.begin(), backend.warnings.end());

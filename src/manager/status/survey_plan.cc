@@ -3,127 +3,72 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <functional>
 #include <string_view>
+#include <utility>
 #include <vector>
-
-#include "metadata/lease/migration_transitions.h"
-#include "metadata/lease/witness_host.h"
-#include "metadata/shard_summary.h"
 
 namespace twinblk {
 namespace {
 
 constexpr Duration kManagerTimeout = std::chrono::milliseconds(300);
 
-// It points into the cache and the lists, so it must not outlive a suspension.
-class SurveyPlanner {
+// It points into the lists.
+class SummaryTable {
  public:
-  SurveyPlanner(const MetadataCache& cache, const std::vector<proto::ShardSummaryList>& lists) {
-    for (const auto& [name, node] : cache.get_nodes()) {
-      std::vector<Shard>& shards = shards_by_host_[name];
-      for (const proto::ShardRecord& record : node.shards()) {
-        shards.push_back({record.incarnation(), record.device_generation()});
-      }
-    }
+  // It takes only the summaries of registered processes.
+  SummaryTable(const MetadataCache& cache, const std::vector<proto::ShardSummaryList>& lists) {
     for (const proto::ShardSummaryList& list : lists) {
-      std::ranges::for_each(list.entries(), std::bind_front(&SurveyPlanner::add_summary, this));
-    }
-    for (const auto& [volume_id, volume] : cache.get_volumes()) {
-      add_volume(volume);
+      for (const proto::ShardSummaryList::Entry& entry : list.entries()) {
+        const proto::NodeRecord* node = cache.find_node(entry.node_name());
+        if (node == nullptr || std::cmp_greater_equal(entry.shard_index(), node->shards_size()) ||
+            node->shards(static_cast<int>(entry.shard_index())).incarnation() !=
+                entry.summary().incarnation()) {
+          continue;
+        }
+        const auto [stored, is_new] =
+            summaries_.try_emplace({entry.node_name(), entry.shard_index()}, &entry.summary());
+        // A shard that has changed its manager has two, in an unknown order.
+        stored->second = is_new ? stored->second : nullptr;
+      }
     }
   }
 
-  SurveyPlan make_plan(std::set<ShardId> shard_ids) {
-    SurveyPlan plan;
-    while (!shard_ids.empty()) {
-      ShardId id = std::move(shard_ids.extract(shard_ids.begin()).value());
-      const Shard* shard = find_shard(id.node_name, id.shard_index);
-      if (shard == nullptr || shard->summary == nullptr || shard->needs_report ||
-          shard->volume_digest != shard->summary->volume_digest()) {
-        plan.asked_shards.insert(plan.asked_shards.end(), std::move(id));
-        continue;
-      }
-      plan.healthy_volume_ids.insert(shard->volume_ids.begin(), shard->volume_ids.end());
-      plan.used_bytes += shard->summary->used_bytes();
-      plan.dirty_bytes += shard->summary->dirty_bytes();
-      if (shard->summary->has_certificate_lifetime_s()) {
-        plan.certificate_lifetimes.try_emplace(id.node_name,
-                                               shard->summary->certificate_lifetime_s());
-      }
-      proto::HostReport report;
-      report.set_incarnation(shard->incarnation);
-      plan.summarized_shards.emplace_hint(plan.summarized_shards.end(), std::move(id),
-                                          std::move(report));
-    }
-    return plan;
+  const proto::ShardSummary* find_summary(const ShardId& shard) const {
+    const auto entry = summaries_.find({shard.node_name, shard.shard_index});
+    return entry != summaries_.end() ? entry->second : nullptr;
   }
 
  private:
-  struct Shard {
-    std::uint64_t incarnation = 0;
-    std::uint64_t device_generation = 0;
-    const proto::ShardSummary* summary = nullptr;  // Of the registered process.
-    bool needs_report = false;
-    // Those that it should serve, by the records.
-    std::vector<std::uint64_t> volume_ids;
-    std::uint64_t volume_digest = 0;
-  };
-
-  // `shard_key` may also be an index.
-  Shard* find_shard(std::string_view host, std::uint32_t shard_key) {
-    const auto shards = shards_by_host_.find(host);
-    return shards != shards_by_host_.end() ? &shards->second[shard_key % shards->second.size()]
-                                           : nullptr;
-  }
-
-  void add_summary(const proto::ShardSummaryList::Entry& entry) {
-    Shard* shard = find_shard(entry.node_name(), entry.shard_index());
-    if (shard != nullptr && entry.summary().incarnation() == shard->incarnation) {
-      // A shard that has changed its manager has two, in an unknown order.
-      shard->needs_report |= shard->summary != nullptr || entry.summary().has_findings();
-      shard->summary = &entry.summary();
-    }
-  }
-
-  void add_volume(const proto::VolumeRecord& volume) {
-    Shard* holder = find_shard(volume.lease().host(), volume.shard_key());
-    if (holder == nullptr || holder->summary == nullptr || holder->needs_report) {
-      return;
-    }
-    holder->needs_report = holder->incarnation != volume.lease().incarnation() ||
-                           !has_ordinary_record(volume) || !has_working_hosts(volume);
-    holder->volume_ids.push_back(volume.id());
-    holder->volume_digest += hash_volume_id(volume.id());
-  }
-
-  static bool has_ordinary_record(const proto::VolumeRecord& volume) {
-    return volume.attachment().host() == volume.lease().host() && volume.refusal().empty() &&
-           !is_migration_open(volume.migration()) && !volume.has_legacy_layer() &&
-           volume.lost_ranges().empty() && volume.damaged_snapshot_names().empty() &&
-           volume.damaged_image_names().empty();
-  }
-
-  bool has_working_hosts(const proto::VolumeRecord& volume) {
-    const auto is_working = [&](const proto::Copy& copy) {
-      const Shard* shard = find_shard(copy.host(), volume.shard_key());
-      return shard != nullptr && shard->summary != nullptr &&
-             shard->incarnation == copy.incarnation() &&
-             (copy.device_generation() == 0 ||
-              copy.device_generation() == shard->device_generation);
-    };
-    const proto::Fragment* open = find_open_fragment(volume);
-    if (open == nullptr) {
-      return false;
-    }
-    const Shard* witness = find_shard(get_witness_host(*open), volume.shard_key());
-    return (witness == nullptr || is_witness_device(*open, witness->device_generation)) &&
-           std::ranges::all_of(volume.fragments(), [&](const proto::Fragment& fragment) {
-             return std::ranges::all_of(fragment.copies(), is_working);
-           });
-  }
-
-  absl::flat_hash_map<std::string_view, std::vector<Shard>> shards_by_host_;
+  absl::flat_hash_map<std::pair<std::string_view, std::uint32_t>, const proto::ShardSummary*>
+      summaries_;
 };
+
+// Returns false if the shard must be asked.
+bool add_summarized_shard(const MetadataCache& cache, HostVolumeIndex& index,
+                          const SummaryTable& summaries, const ShardId& id, SurveyPlan& plan) {
+  const proto::ShardSummary* summary = summaries.find_summary(id);
+  if (summary == nullptr || summary->has_findings()) {
+    return false;
+  }
+  const HostVolumeIndex::Shard& shard =
+      index.get_host(*cache.find_node(id.node_name)).shards.at(id.shard_index);
+  if (!shard.has_ordinary_records || shard.volume_digest != summary->volume_digest() ||
+      !std::ranges::all_of(shard.copy_shards,
+                           std::bind_front(&SummaryTable::find_summary, &summaries))) {
+    return false;
+  }
+  plan.healthy_volume_ids.insert(shard.volume_ids.begin(), shard.volume_ids.end());
+  plan.used_bytes += summary->used_bytes();
+  plan.dirty_bytes += summary->dirty_bytes();
+  if (summary->has_certificate_lifetime_s()) {
+    plan.certificate_lifetimes.try_emplace(id.node_name, summary->certificate_lifetime_s());
+  }
+  proto::HostReport report;
+  report.set_incarnation(summary->incarnation());
+  plan.summarized_shards.emplace_hint(plan.summarized_shards.end(), id, std::move(report));
+  return true;
+}
 
 Future<std::vector<proto::ShardSummaryList>> collect_summaries(ManagerContext& context) {
   std::vector<Future<Result<proto::ShardSummaryList>>> calls;
@@ -147,13 +92,21 @@ Future<std::vector<proto::ShardSummaryList>> collect_summaries(ManagerContext& c
 
 }  // namespace
 
-Future<SurveyPlan> plan_survey(ManagerContext& context, std::set<ShardId> shards) {
+Future<SurveyPlan> plan_survey(ManagerContext& context, HostVolumeIndex& index,
+                               std::set<ShardId> shards) {
   if (context.cache.get_nodes().size() < ShardSummaries::kMinNodeCount ||
       !context.loop.get_cluster_version().allows(Release::kVersion2)) {
     co_return SurveyPlan{.asked_shards = std::move(shards)};
   }
   const std::vector<proto::ShardSummaryList> lists = co_await collect_summaries(context);
-  co_return SurveyPlanner(context.cache, lists).make_plan(std::move(shards));
+  const SummaryTable summaries(context.cache, lists);
+  SurveyPlan plan;
+  plan.healthy_volume_ids.reserve(context.cache.get_volumes().size());
+  std::erase_if(shards, [&](const ShardId& id) {
+    return add_summarized_shard(context.cache, index, summaries, id, plan);
+  });
+  plan.asked_shards = std::move(shards);
+  co_return std::move(plan);
 }
 
 void register_summary_method(ManagerContext& context, RpcServer& server) {

@@ -8,7 +8,7 @@
 #include <set>
 #include <string>
 
-#include "manager/status/fleet_survey.h"
+#include "manager/status/host_volume_index.h"
 #include "rpc/rpc_server.h"
 
 namespace twinblk {
@@ -26,7 +26,8 @@ struct SurveyPlan {
 };
 
 // Divides `shards` by the summaries of all managers that answer.
-Future<SurveyPlan> plan_survey(ManagerContext& context, std::set<ShardId> shards);
+Future<SurveyPlan> plan_survey(ManagerContext& context, HostVolumeIndex& index,
+                               std::set<ShardId> shards);
 
 void register_summary_method(ManagerContext& context, RpcServer& server);
 

@@ -5,7 +5,9 @@
 #include "base/probe.h"
 #include "manager/status/shard_summaries.h"
 #include "manager/store/records.h"
+#include "metadata/lease/lease_transitions.h"
 #include "support/cluster/scripted_fixture.h"
+#include "support/cluster/simulated_journal_file.h"
 
 namespace twinblk {
 namespace {
@@ -64,6 +66,9 @@ class ShardSummaryTest : public HostPollTest {
     EXPECT_EQ(status.health(), "ok");
     EXPECT_EQ(status.attached_volume_count(), 1);
     EXPECT_EQ(status.dirty_bytes(), kBlockSize);
+    EXPECT_EQ(std::ranges::find(status.nodes(), owner->name, &admin::v1::Node::name)
+                  ->attached_paid_iops(),
+              read_record().paid_iops());
   }
 };
 
@@ -126,11 +131,10 @@ TEST_F(ShardSummaryTest, SummaryHidesNoProblemOfARecord) {
 }
 
 TEST_F(ShardSummaryTest, ProblemThatOnlyTheHostKnowsIsReported) {
-  set_backend_reachable(*owner, false);
-  const Future<Result<int>> read = get_guest(*owner).read_block(1000);
-  simulator->run_for(12s);
-  ASSERT_FALSE(read.is_ready());
-  EXPECT_THAT(query_status().problems(), Contains(HasSubstr(kVolumeName)));
+  mirror->journals[0] = SimulatedJournalFile::kUnwritableContents;
+  store_record(read_record());
+  simulator->run_for(3s);
+  EXPECT_THAT(query_status().warnings(), Contains(HasSubstr(mirror->name + " cannot write")));
 }
 
 }  // namespace
