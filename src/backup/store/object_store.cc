@@ -26,6 +26,17 @@ Status create_durable_directory(const fs::path& path) {
                : sync_parent_directory(path);
 }
 
+// A directory stores no checksums. The status change time takes their place: the kernel advances it
+// at every write, and no program can set it.
+std::string read_fingerprint(const fs::path& path) {
+  struct stat attributes{};
+  if (stat(path.c_str(), &attributes) != 0) {
+    return "";
+  }
+  return fmt::format("{} {}.{:09}", attributes.st_size, attributes.st_ctim.tv_sec,
+                     attributes.st_ctim.tv_nsec);
+}
+
 // The root may be on a share. Without that share its path denotes nothing or another directory,
 // where an object would be neither stored nor proven absent.
 class DirectoryStore final : public ObjectStore {
@@ -37,17 +48,32 @@ class DirectoryStore final : public ObjectStore {
     return run_in_root([&] { return read_file(key); });
   }
 
-  Status write_object(const std::string& key, std::string_view contents,
-                      ExistingFile existing_object) override {
-    return run_in_root([&] { return write_file(key, contents, existing_object); });
+  Result<std::string> write_object(const std::string& key, std::string_view contents,
+                                   ExistingFile existing_object) override {
+    return run_in_root([&]() -> Result<std::string> {
+      RETURN_IF_ERROR(write_file(key, contents, existing_object));
+      return read_fingerprint(root_ / key);
+    });
   }
 
   Status delete_object(const std::string& key) override {
     return run_in_root([&] { return delete_file(key); });
   }
 
-  Result<std::vector<std::string>> list_objects(const std::string& directory) override {
-    return run_in_root([&] { return list_files(directory); });
+  Result<std::vector<std::string>> list_objects(const std::string& prefix) override {
+    return run_in_root([&] { return list_files(prefix); });
+  }
+
+  Result<Fingerprints> list_fingerprints(const std::string& directory) override {
+    return run_in_root([&]() -> Result<Fingerprints> {
+      const auto names = list_files(directory);
+      RETURN_IF_ERROR(names);
+      Fingerprints fingerprints;
+      for (const std::string& name : *names) {
+        fingerprints[name] = read_fingerprint(root_ / directory / name);
+      }
+      return fingerprints;
+    });
   }
 
   Status check_presence() const override {
@@ -144,12 +170,16 @@ class DirectoryStore final : public ObjectStore {
     return errno == ENOENT ? Status() : make_file_error("delete", path.native());
   }
 
-  Result<std::vector<std::string>> list_files(const std::string& directory) const {
+  Result<std::vector<std::string>> list_files(const std::string& prefix) const {
+    const std::string directory = prefix.substr(0, prefix.rfind('/') + 1);
+    const std::string name_prefix = prefix.substr(directory.size());
     std::vector<std::string> names;
     std::error_code error;
     for (fs::directory_iterator entry(root_ / directory, error), end; entry != end;
          entry.increment(error)) {
-      names.push_back(entry->path().filename());
+      if (const std::string name = entry->path().filename(); name.starts_with(name_prefix)) {
+        names.push_back(name.substr(name_prefix.size()));
+      }
     }
     if (error && error != std::errc::no_such_file_or_directory) {
       return make_file_error("list", (root_ / directory).native(), error.value());
