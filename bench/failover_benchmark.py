@@ -79,7 +79,7 @@ def run_fio(volume: Volume, record_bytes: int, size_bytes: int, *options: str) -
 
 
 def attach_with_cache(scenario: FaultScenario, cache_bytes: int, size_bytes: int,
-                      *options: object) -> Volume:
+                      *options: object, paid_iops: int = 20000) -> Volume:
     cluster = scenario.cluster
     # ext4 needs minutes to delete a storage device after many scattered writes.
     cluster.start("--host-shards", 1, "--dirty-fraction", 0.35, "--storage-directory", "/dev/shm",
@@ -91,7 +91,7 @@ def attach_with_cache(scenario: FaultScenario, cache_bytes: int, size_bytes: int
         path.touch()
         os.truncate(path, cache_bytes)
         cluster.start_node(host)
-    return cluster.create_volume(size_bytes + MIB, paid_iops=20000).attach("host0")
+    return cluster.create_volume(size_bytes + MIB, paid_iops=paid_iops).attach("host0", "--force")
 
 
 def time_recovery(scenario: FaultScenario, volume: Volume, recovery: str, offset_bytes: int,
@@ -126,9 +126,11 @@ def measure_first_io(
 
 
 def measure_long_span(scenario: FaultScenario) -> Milliseconds:
-    """The most records of a steady writer: the longest span, and the writes during its destage."""
-    dirty_bytes = 800_000 * 4 * KIB
-    volume = attach_with_cache(scenario, 400 * GIB, dirty_bytes)
+    """A steady writer's span and the writes during its destage. It needs 60 GB of free tmpfs."""
+    dirty_bytes = 650_000 * 4 * KIB
+    # The paid rate gives the highest record limit, which otherwise takes a budget of 96 GiB.
+    volume = attach_with_cache(scenario, 64 * GIB, dirty_bytes, "--storage-size", "2TiB",
+                               paid_iops=160_000)
     run_fio(volume, 4 * KIB, dirty_bytes, "--do_verify=0", "--rate_iops=14000")
     result = time_recovery(scenario, volume, "attach", dirty_bytes, dirty_bytes)
     run_fio(volume, 4 * KIB, dirty_bytes, "--verify_only")
