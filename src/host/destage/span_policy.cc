@@ -1,6 +1,7 @@
 #include "host/destage/span_policy.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace twinblk {
@@ -17,8 +18,8 @@ constexpr double kMaxStartFraction = 0.42;
 constexpr double kMaxUncreditedFraction = 0.45;
 // Admission credits up to a quarter of the budget. The rest covers the commit and the trim.
 constexpr double kMaxGrowthFraction = 0.2;
-// A budget of this much of the guest's writes covers the failure of a storage node, with what is
-// free between kMinStartFraction and the end of the paid rate. Larger ones keep that reserve.
+// A budget of this much of the guest's writes covers the failure of a storage node, which stalls a
+// commit. That takes all of it up to the end of the paid rate, and larger ones keep that reserve.
 constexpr double kMinCoveringSeconds = 1.5;
 constexpr double kReserveEndFraction = 0.93;
 
@@ -34,12 +35,14 @@ std::uint64_t scale_count(std::uint64_t count, double fraction) {
   return static_cast<std::uint64_t>(static_cast<double>(count) * fraction);
 }
 
-double compute_start_fraction(double budget_seconds) {
+// The part of the longest span's uncredited records and growth that fits beside the reserve.
+double compute_extension_fraction(double budget_seconds) {
   if (budget_seconds < kMinCoveringSeconds) {
-    return kMaxStartFraction;
+    return 1;
   }
-  const double reserve_seconds = (kReserveEndFraction - kMinStartFraction) * kMinCoveringSeconds;
-  return std::min(kReserveEndFraction - reserve_seconds / budget_seconds, kMaxStartFraction);
+  const double spare_fraction = kReserveEndFraction * (1 - kMinCoveringSeconds / budget_seconds);
+  return std::min(spare_fraction / (kMaxStartFraction - kMinStartFraction + kMaxGrowthFraction),
+                  1.0);
 }
 
 }  // namespace
@@ -51,14 +54,15 @@ double SpanSize::divide_by(SpanSize limit) const {
 
 SpanLimits compute_steady_limits(const DirtyUsage& usage, std::uint64_t paid_iops,
                                  double cost_bytes_per_second) {
-  const double fraction = compute_start_fraction(static_cast<double>(usage.budget_bytes) /
-                                                 std::max(cost_bytes_per_second, 1.0));
+  const double extension = compute_extension_fraction(static_cast<double>(usage.budget_bytes) /
+                                                      std::max(cost_bytes_per_second, 1.0));
+  const double fraction = std::lerp(kMinStartFraction, kMaxStartFraction, extension);
   const std::uint64_t record_limit = compute_record_limit(usage.budget_bytes, paid_iops);
   const SpanSize start{
       std::min(scale_count(usage.budget_bytes, fraction), kMaxSpanLimits.start_size.cost_bytes),
       std::min(scale_count(record_limit, kMaxStartFraction),
                record_limit / kPressureDivisor + kMaxCreditedRecordCount)};
-  const SpanSize growth{std::min(scale_count(usage.budget_bytes, kMaxGrowthFraction),
+  const SpanSize growth{std::min(scale_count(usage.budget_bytes, extension * kMaxGrowthFraction),
                                  kMaxSpanLimits.growth_size.cost_bytes),
                         std::min(scale_count(record_limit, kMaxUncreditedFraction) +
                                      kMaxCreditedRecordCount - start.record_count,

@@ -56,14 +56,17 @@ TEST(SpanPolicyTest, SteadySpanAndItsGrowthNeverReachTheHalfThatDelaysWrites) {
 }
 
 TEST(SpanPolicyTest, BudgetThatCoversAFailureKeepsItsReserve) {
-  const auto get_start_bytes = [](double budget_seconds) {
-    return static_cast<double>(
-        compute_steady_limits({1'000'000}, 1000, 1e6 / budget_seconds).start_size.cost_bytes);
-  };
-  EXPECT_NEAR(get_start_bytes(1), 420'000, 1000);
-  EXPECT_NEAR(get_start_bytes(1.501), 250'000, 1000);
-  EXPECT_NEAR(get_start_bytes(1.8), 363'000, 1000);
-  EXPECT_NEAR(get_start_bytes(5), 420'000, 1000);
+  constexpr std::uint64_t kBudgetBytes = 1'000'000;
+  for (const double seconds : {1.501, 1.8, 2.2, 2.5, 5.0}) {
+    const double rate = kBudgetBytes / seconds;
+    const auto [start, growth] = compute_steady_limits({kBudgetBytes}, 1000, rate);
+    const auto used_bytes =
+        static_cast<double>(start.cost_bytes + growth.cost_bytes - kBudgetBytes / 4);
+    EXPECT_GE(0.93 * kBudgetBytes - used_bytes, 0.929 * 1.5 * rate) << seconds;
+  }
+  for (const double rate : {1e6, 1e5}) {
+    EXPECT_EQ(compute_steady_limits({kBudgetBytes}, 1000, rate).start_size.cost_bytes, 420'000);
+  }
 }
 
 TEST(SpanPolicyTest, ShortSpanHasTheLimitsOfThePreviousRelease) {

@@ -103,6 +103,27 @@ TEST_F(LongSpanTest, SpanOfASmallBudgetExceedsAQuarterAndDelaysNoWrite) {
       200 * kBusyInterval);
 }
 
+// The budget holds 1.8 s of the writes. A silent root replica stalls commits for less than 1.5 s.
+TEST_F(LongSpanTest, BudgetThatHoldsAStorageFailureCoversItInEveryPhaseOfASpan) {
+  constexpr Duration kInterval = 10ms;
+  options.cache_size_bytes = 145 * kMiB;
+  options.stripes.map_memory_bytes = 64 * kMiB;
+  start_cluster();
+  const auto write_for = [&](Duration duration) {
+    const std::uint64_t end_count = write_count_ + static_cast<std::uint64_t>(duration / kInterval);
+    return write_until(kInterval, [&] { return write_count_ == end_count; });
+  };
+  write_for(3s);
+  for (Duration phase{}; phase < 700ms; phase += 100ms) {
+    write_until_commit(kInterval);
+    write_for(phase);
+    set_storage_paused(true);
+    EXPECT_EQ(write_for(1300ms), 1300ms) << "phase_ms=" << phase / 1ms;
+    set_storage_paused(false);
+    write_for(1s);
+  }
+}
+
 TEST_F(LongSpanTest, SpanIsReadInTheOrderOfTheLog) {
   options.recent_data_bytes = 0;
   start_cluster();
