@@ -118,7 +118,7 @@ TEST_F(LongSpanTest, BudgetThatHoldsAStorageFailureCoversItInEveryPhaseOfASpan) 
     write_until_commit(kInterval);
     write_for(phase);
     set_storage_paused(true);
-    EXPECT_EQ(write_for(1300ms), 1300ms) << "phase_ms=" << phase / 1ms;
+    EXPECT_EQ(write_for(1400ms), 1400ms) << "phase_ms=" << phase / 1ms;
     set_storage_paused(false);
     write_for(1s);
   }
