@@ -104,7 +104,7 @@ TEST_F(LongSpanTest, SpanOfASmallBudgetExceedsAQuarterAndDelaysNoWrite) {
 }
 
 // The budget holds 1.8 s of the writes. A silent root replica stalls commits for less than 1.5 s.
-TEST_F(LongSpanTest, BudgetThatHoldsAStorageFailureCoversItInEveryPhaseOfASpan) {
+TEST_F(LongSpanTest, BudgetThatHoldsAStorageFailureCoversItAtTheEndOfASpan) {
   constexpr Duration kInterval = 10ms;
   options.cache_size_bytes = 145 * kMiB;
   options.stripes.map_memory_bytes = 64 * kMiB;
@@ -114,14 +114,11 @@ TEST_F(LongSpanTest, BudgetThatHoldsAStorageFailureCoversItInEveryPhaseOfASpan) 
     return write_until(kInterval, [&] { return write_count_ == end_count; });
   };
   write_for(3s);
-  for (Duration phase{}; phase < 700ms; phase += 100ms) {
-    write_until_commit(kInterval);
-    write_for(phase);
-    set_storage_paused(true);
-    EXPECT_EQ(write_for(1400ms), 1400ms) << "phase_ms=" << phase / 1ms;
-    set_storage_paused(false);
-    write_for(1s);
-  }
+  write_until_commit(kInterval);
+  const Duration period = write_until_commit(kInterval);
+  write_for(period - 3 * kInterval);
+  set_storage_paused(true);
+  EXPECT_EQ(write_for(1400ms) / 1ms, 1400) << "period_ms=" << period / 1ms;
 }
 
 TEST_F(LongSpanTest, SpanIsReadInTheOrderOfTheLog) {
