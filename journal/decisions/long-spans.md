@@ -18,7 +18,7 @@ These are from a block-by-block model of 30 volumes in virtual time, with an all
 | | 4 s | 0.30 | 0.25 | 1.38 | 0.79 |
 | | 12 s | 0.39 | 0.19 | 1.14 | 0.65 |
 | `full-host` | 0.4 s, as before | 0.23 | 0.34 | 1.61 | 0.92 |
-| | **0.7 s** | 0.26 | 0.28 | 1.48 | 0.85 |
+| | 0.7 s, at 42% of the budget | 0.26 | 0.28 | 1.48 | 0.85 |
 
 **So the policy alone saves about a tenth.** The rest of the way to 0.7 cores has to come from the unit costs and the map.
 
@@ -69,6 +69,10 @@ A smaller limit would throttle small volumes at each checkpoint, so it stays. A 
 
 So an overloaded `full-host` falls back to the former spans, and gains only while it keeps up. `StormTest.FullHostKeepsItsRatesDuringCollection` serves 0.90 of its load instead of 0.85 (medians of 12 and 32 seeds, simulated).
 
+**A second wrong guess:** that a stall finds the budget as it is when a span starts. A failed storage node stalls the commit, when the span's uncredited part and the writes during its destage
+are in the budget. My first rule thus broke the guarantee for budgets of 1.5 to 2.5 s, and `BudgetThatHoldsAStorageFailureCoversItAtTheEndOfASpan` fails with it. **`full-host` has 1.52 s at 60,000 paid IOPS, so it
+cannot have both longer spans and that guarantee.** It keeps the guarantee there, and gets the longer spans at higher rates, where it has none.
+
 **Also wrong:** that a snapshot started destage. It waited for the delay, which would now have been minutes. It starts a span unless both delays are equal.
 
 ## Reading the log
@@ -101,5 +105,5 @@ would take the log beyond a quarter of the device, and shrink the read cache.
 
 - A salvage after the loss of both copies lacks up to 108 s of a busy volume's writes and 540 s of a light one's, instead of about 15 s.
 - A detach, a clone of a new snapshot and a failover have up to 1.8 spans to handle. A detach or a move takes a new lease, and so discards the stripes of a span in progress.
-- A budget of 2 to 2.9 s of the guest's writes covers a stall of 1.0 to 1.5 s instead of 1.4 to 2 s. That is still what the smallest budget in the guarantee covers. Below 1.5 s, which has no guarantee, a quarter less is free.
+- A steady writer's budget covers a shorter stall of a commit: 56% of it is free instead of 93%, but never less than the guaranteed 1.5 s take. Below 1.5 s there is no guarantee, and no such limit.
 - The cache device reads the gaps too.
