@@ -12,9 +12,9 @@
 namespace twinblk {
 namespace {
 
-// These limit the cache writes that can be ahead of a log write in the device's queue, and that its
-// flush must drain (journal/decisions/commit-pipeline.md).
-constexpr std::uint32_t kMaxWriterCount = 2;
+constexpr std::uint32_t kMaxWriterLimit = 8;
+// A write that the device completes at once can still take this many of the event loop's polls.
+constexpr int kMaxPromptPollCount = 3;
 constexpr std::size_t kMaxWriteSlotCount = 32;
 // From this many pending blocks on, a completed write starts the next one ahead of requests.
 constexpr std::uint64_t kUrgentPendingCount = 8 * kMiB / kBlockSize;
@@ -222,16 +222,27 @@ void SlotStore::complete_runs(RunList::iterator run, std::size_t run_count, cons
 }
 
 void SlotStore::start_writers() {
-  while (writer_count_ < kMaxWriterCount && can_submit()) {
+  while (writer_count_ < writer_limit_ && can_submit()) {
     writers_.add_task(run_writer());
   }
+}
+
+// A writer completes at most one write in each iteration of the event loop, and those of a busy
+// shard are long. So a backlog gets more writers as long as no write waits for the device.
+Future<> SlotStore::adapt_writer_limit(Future<Status>& write) {
+  for (int poll_count = 0; poll_count < kMaxPromptPollCount && !write.is_ready(); ++poll_count) {
+    Future<> polled = loop_.yield();
+    co_await wait_for_any(write, polled);
+  }
+  writer_limit_ = write.is_ready() ? std::min(writer_limit_ + 1, kMaxWriterLimit)
+                                   : std::max(writer_limit_ / 2, kMinWriterLimit);
 }
 
 // Its first write is part of the caller's slice.
 // A writer ends if the first queued run overlaps the write of the other, which then continues.
 Future<> SlotStore::run_writer() {
   ++writer_count_;
-  for (bool should_yield = false; can_submit();) {
+  for (bool should_yield = false; can_submit() && writer_count_ <= writer_limit_;) {
     if (should_yield) {
       co_await loop_.yield_to_requests();
     }
@@ -247,6 +258,11 @@ Future<> SlotStore::run_writer() {
     start_writers();
     // A device in memory completes a small write at once.
     const bool is_inline = write.is_ready();
+    if (is_inline || pending_count_ < kUrgentPendingCount) {
+      writer_limit_ = kMinWriterLimit;
+    } else {
+      co_await adapt_writer_limit(write);
+    }
     const Status status = co_await write;
     complete_runs(first_run, run_count, status);
     should_yield = is_inline || pending_count_ < kUrgentPendingCount;

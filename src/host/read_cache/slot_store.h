@@ -64,6 +64,10 @@ class SlotStore {
   };
   using RunList = std::list<Run, PoolAllocator<Run>>;
 
+  // It limits the cache writes that can be ahead of a log write in the device's queue, and that its
+  // flush must drain (journal/decisions/commit-pipeline.md).
+  static constexpr std::uint32_t kMinWriterLimit = 2;
+
   struct PendingRead : internal::ListHook {
     BlockRange slots;
     bool has_conflict = false;
@@ -89,6 +93,7 @@ class SlotStore {
   void complete_runs(RunList::iterator run, std::size_t run_count, const Status& status);
   bool can_submit() const { return !queue_.empty() && !is_in_flight(queue_.front().slots); }
   void start_writers();
+  Future<> adapt_writer_limit(Future<Status>& write);
   Future<> run_writer();
 
   EventLoop& loop_;
@@ -101,6 +106,7 @@ class SlotStore {
   internal::IntrusiveList<PendingRead> pending_reads_;
   Condition write_completed_;
   std::uint32_t writer_count_ = 0;
+  std::uint32_t writer_limit_ = kMinWriterLimit;
   TaskSet writers_;
 };
 

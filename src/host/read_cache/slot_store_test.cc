@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <functional>
 #include <numeric>
 #include <vector>
 
@@ -135,6 +136,57 @@ TEST_F(SlotStoreTest, PendingCountIsTheRetainedMemory) {
   write_range({8, 1}, make_blocks(1));
   EXPECT_EQ(store.get_pending_count(), kWriterCount + 35);
   verify_device();
+}
+
+// Completes each write when the Future that `wait` returns does.
+class DelayingDevice final : public Device {
+ public:
+  explicit DelayingDevice(std::function<Future<>()> wait) : wait_(std::move(wait)) {}
+
+  std::uint64_t get_size_bytes() const override { return kGiB; }
+  Future<Result<Buffer>> read(std::uint64_t /*offset*/, std::uint64_t /*size_bytes*/) override {
+    return {};
+  }
+  Future<Status> write(std::uint64_t /*offset*/, BufferList /*data*/,
+                       Durability /*durability*/) override {
+    in_flight_counts.push_back(++in_flight_count_);
+    co_await wait_();
+    --in_flight_count_;
+    co_return Status();
+  }
+  Future<Status> sync() override { return {}; }
+
+  std::vector<std::uint64_t> in_flight_counts;  // At the start of each write.
+
+ private:
+  std::function<Future<>()> wait_;
+  std::uint64_t in_flight_count_ = 0;
+};
+
+TEST_F(SlotStoreTest, BacklogGetsMoreWritersOnlyWhileTheDeviceIsFasterThanTheLoop) {
+  constexpr std::size_t kPhaseWriteCount = 100;
+  std::int64_t fast_write_count = INT64_MAX;
+  DelayingDevice delaying_device([&] {
+    return --fast_write_count >= 0 ? loop.yield() : loop.sleep_for(std::chrono::milliseconds(1));
+  });
+  const std::vector<std::uint64_t>& counts = delaying_device.in_flight_counts;
+  SlotStore other_store(loop, delaying_device);
+  // Returns the most writes in flight during the second half.
+  const auto write_blocks = [&](std::uint64_t block_count) {
+    const std::size_t end = counts.size() + kPhaseWriteCount;
+    for (std::uint64_t slot = 0; slot < 2 * block_count; slot += 2) {
+      other_store.write_slots({&slot, 1}, make_blocks(1), 0);
+    }
+    simulator.run_until_ready(other_store.complete_writes());
+    return std::ranges::max(
+        std::span(counts).subspan(end - kPhaseWriteCount / 2, kPhaseWriteCount / 2));
+  };
+  constexpr std::uint64_t kBacklogBlockCount = 10 * kMiB / kBlockSize;
+  EXPECT_EQ(write_blocks(kPhaseWriteCount), kWriterCount);
+  EXPECT_EQ(write_blocks(kBacklogBlockCount), 8);
+  EXPECT_LE(counts.back(), kWriterCount);
+  fast_write_count = kPhaseWriteCount / 4;
+  EXPECT_EQ(write_blocks(kBacklogBlockCount), kWriterCount);
 }
 
 }  // namespace
