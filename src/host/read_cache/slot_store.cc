@@ -12,7 +12,10 @@
 namespace twinblk {
 namespace {
 
-constexpr std::uint32_t kMaxWriterLimit = 8;
+constexpr std::uint32_t kMaxWriterLimit = 32;
+// A write costs its shard about a quarter of this.
+constexpr Duration kIterationTimePerWriter = std::chrono::microseconds(25);
+constexpr Duration kAdaptationInterval = std::chrono::milliseconds(5);
 // A write that the device completes at once can still take this many of the event loop's polls.
 constexpr int kMaxPromptPollCount = 3;
 constexpr std::size_t kMaxWriteSlotCount = 32;
@@ -222,27 +225,36 @@ void SlotStore::complete_runs(RunList::iterator run, std::size_t run_count, cons
 }
 
 void SlotStore::start_writers() {
-  while (writer_count_ < writer_limit_ && can_submit()) {
+  while (writer_count_ < get_writer_limit() && can_submit()) {
     writers_.add_task(run_writer());
   }
 }
 
+std::uint32_t SlotStore::get_writer_limit() const {
+  return pending_count_ >= kUrgentPendingCount ? backlog_writer_limit_ : kMinWriterLimit;
+}
+
 // A writer completes at most one write in each iteration of the event loop, and those of a busy
-// shard are long. So a backlog gets more writers as long as no write waits for the device.
+// shard are long. So a backlog gets more writers as long as the writes do not wait for the device
+// (journal/decisions/read-cache-misses.md).
 Future<> SlotStore::adapt_writer_limit(Future<Status>& write) {
+  const TimePoint start_time = loop_.get_time();
+  next_adaptation_time_ = start_time + kAdaptationInterval;
   for (int poll_count = 0; poll_count < kMaxPromptPollCount && !write.is_ready(); ++poll_count) {
     Future<> polled = loop_.yield();
     co_await wait_for_any(write, polled);
   }
-  writer_limit_ = write.is_ready() ? std::min(writer_limit_ + 1, kMaxWriterLimit)
-                                   : std::max(writer_limit_ / 2, kMinWriterLimit);
+  const auto writer_count =
+      write.is_ready() ? (loop_.get_time() - start_time) / kIterationTimePerWriter : 0;
+  backlog_writer_limit_ = static_cast<std::uint32_t>(std::clamp<Duration::rep>(
+      writer_count, kMinWriterLimit, std::min(2 * backlog_writer_limit_, kMaxWriterLimit)));
 }
 
 // Its first write is part of the caller's slice.
 // A writer ends if the first queued run overlaps the write of the other, which then continues.
 Future<> SlotStore::run_writer() {
   ++writer_count_;
-  for (bool should_yield = false; can_submit() && writer_count_ <= writer_limit_;) {
+  for (bool should_yield = false; can_submit() && writer_count_ <= get_writer_limit();) {
     if (should_yield) {
       co_await loop_.yield_to_requests();
     }
@@ -258,9 +270,8 @@ Future<> SlotStore::run_writer() {
     start_writers();
     // A device in memory completes a small write at once.
     const bool is_inline = write.is_ready();
-    if (is_inline || pending_count_ < kUrgentPendingCount) {
-      writer_limit_ = kMinWriterLimit;
-    } else {
+    if (!is_inline && pending_count_ >= kUrgentPendingCount &&
+        loop_.get_time() >= next_adaptation_time_) {
       co_await adapt_writer_limit(write);
     }
     const Status status = co_await write;

@@ -93,6 +93,7 @@ class SlotStore {
   void complete_runs(RunList::iterator run, std::size_t run_count, const Status& status);
   bool can_submit() const { return !queue_.empty() && !is_in_flight(queue_.front().slots); }
   void start_writers();
+  std::uint32_t get_writer_limit() const;
   Future<> adapt_writer_limit(Future<Status>& write);
   Future<> run_writer();
 
@@ -106,7 +107,8 @@ class SlotStore {
   internal::IntrusiveList<PendingRead> pending_reads_;
   Condition write_completed_;
   std::uint32_t writer_count_ = 0;
-  std::uint32_t writer_limit_ = kMinWriterLimit;
+  std::uint32_t backlog_writer_limit_ = kMinWriterLimit;
+  TimePoint next_adaptation_time_;
   TaskSet writers_;
 };
 

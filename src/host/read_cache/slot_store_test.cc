@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
-#include <functional>
 #include <numeric>
 #include <vector>
 
@@ -138,10 +137,27 @@ TEST_F(SlotStoreTest, PendingCountIsTheRetainedMemory) {
   verify_device();
 }
 
-// Completes each write when the Future that `wait` returns does.
+// An event loop whose iterations take `iteration_time`.
+class SlowEventLoop final : public EventLoop {
+ public:
+  explicit SlowEventLoop(EventLoop& loop) : loop_(loop) {}
+
+  TimePoint get_time() const override { return loop_.get_time(); }
+  Future<> sleep_until(TimePoint deadline) override { return loop_.sleep_until(deadline); }
+  Future<> yield() override { return sleep_for(iteration_time); }
+  std::uint64_t generate_random() override { return loop_.generate_random(); }
+  ClusterVersion& get_cluster_version() override { return loop_.get_cluster_version(); }
+
+  Duration iteration_time{};
+
+ private:
+  EventLoop& loop_;
+};
+
+// Completes a write after `latency`, but not before the loop's next iteration.
 class DelayingDevice final : public Device {
  public:
-  explicit DelayingDevice(std::function<Future<>()> wait) : wait_(std::move(wait)) {}
+  explicit DelayingDevice(SlowEventLoop& loop) : loop_(loop) {}
 
   std::uint64_t get_size_bytes() const override { return kGiB; }
   Future<Result<Buffer>> read(std::uint64_t /*offset*/, std::uint64_t /*size_bytes*/) override {
@@ -150,43 +166,40 @@ class DelayingDevice final : public Device {
   Future<Status> write(std::uint64_t /*offset*/, BufferList /*data*/,
                        Durability /*durability*/) override {
     in_flight_counts.push_back(++in_flight_count_);
-    co_await wait_();
+    co_await loop_.sleep_for(std::max(latency, loop_.iteration_time));
     --in_flight_count_;
     co_return Status();
   }
   Future<Status> sync() override { return {}; }
 
+  Duration latency{};
   std::vector<std::uint64_t> in_flight_counts;  // At the start of each write.
 
  private:
-  std::function<Future<>()> wait_;
+  SlowEventLoop& loop_;
   std::uint64_t in_flight_count_ = 0;
 };
 
-TEST_F(SlotStoreTest, BacklogGetsMoreWritersOnlyWhileTheDeviceIsFasterThanTheLoop) {
-  constexpr std::size_t kPhaseWriteCount = 100;
-  std::int64_t fast_write_count = INT64_MAX;
-  DelayingDevice delaying_device([&] {
-    return --fast_write_count >= 0 ? loop.yield() : loop.sleep_for(std::chrono::milliseconds(1));
-  });
-  const std::vector<std::uint64_t>& counts = delaying_device.in_flight_counts;
-  SlotStore other_store(loop, delaying_device);
-  // Returns the most writes in flight during the second half.
-  const auto write_blocks = [&](std::uint64_t block_count) {
-    const std::size_t end = counts.size() + kPhaseWriteCount;
-    for (std::uint64_t slot = 0; slot < 2 * block_count; slot += 2) {
+TEST_F(SlotStoreTest, BacklogGetsMoreWritersOnlyWhileTheLoopIsSlowerThanTheDevice) {
+  SlowEventLoop slow_loop(loop);
+  DelayingDevice delaying_device(slow_loop);
+  SlotStore other_store(slow_loop, delaying_device);
+  // Returns the most writes in flight after the limit has adapted.
+  const auto count_writers = [&](std::uint64_t size_bytes, int iteration_us, int latency_us) {
+    slow_loop.iteration_time = std::chrono::microseconds(iteration_us);
+    delaying_device.latency = std::chrono::microseconds(latency_us);
+    delaying_device.in_flight_counts.clear();
+    for (std::uint64_t slot = 0; slot < 2 * size_bytes / kBlockSize; slot += 2) {
       other_store.write_slots({&slot, 1}, make_blocks(1), 0);
     }
     simulator.run_until_ready(other_store.complete_writes());
-    return std::ranges::max(
-        std::span(counts).subspan(end - kPhaseWriteCount / 2, kPhaseWriteCount / 2));
+    return std::ranges::max(std::span(delaying_device.in_flight_counts).subspan(256));
   };
-  constexpr std::uint64_t kBacklogBlockCount = 10 * kMiB / kBlockSize;
-  EXPECT_EQ(write_blocks(kPhaseWriteCount), kWriterCount);
-  EXPECT_EQ(write_blocks(kBacklogBlockCount), 8);
-  EXPECT_LE(counts.back(), kWriterCount);
-  fast_write_count = kPhaseWriteCount / 4;
-  EXPECT_EQ(write_blocks(kBacklogBlockCount), kWriterCount);
+  EXPECT_EQ(count_writers(12 * kMiB, 10, 15), kWriterCount);
+  EXPECT_EQ(count_writers(12 * kMiB, 200, 15), 8);
+  EXPECT_EQ(count_writers(12 * kMiB, 2000, 15), 32);
+  EXPECT_EQ(count_writers(4 * kMiB, 2000, 15), kWriterCount);
+  EXPECT_EQ(count_writers(12 * kMiB, 200, 1000), kWriterCount);
 }
 
 }  // namespace
