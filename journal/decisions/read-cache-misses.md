@@ -3,7 +3,7 @@
 ## Problem
 
 In `full-host-large` the read cache misses 22% of the bytes, where the model of the backend has 11%, and it issues a third of the
-device writes. **No change below was kept.**
+device writes. With saturated shards it missed 48 to 57%. **No change of the policy was kept**, only [more writers](#saturated-shards).
 
 ## Method
 
@@ -46,6 +46,28 @@ The best row saves 0.35 µs of a request's 50, before a lookup in the dirty inde
 block is a read with a probability of 0.3, whatever came before, so no history can tell which update will be read. An update that is dropped
 saves 5.5 µs and costs about 0.3 × 26.
 
+## Saturated shards
+
+`SlotStore` had two writers, and each completes one write in an iteration of the event loop. A saturated iteration takes over a millisecond, so
+the queue reached its limits: fills were skipped, and updates became evictions. The hits then follow the writes, at about 0.3 each.
+More writers at all times [delay the log's commits on a slow disk](commit-pipeline.md). So a backlog of 8 MiB gets one for each 25 µs that a
+write took, up to 32, and only if that write completed within three polls, which shows that it did not wait for the device.
+
+```sh
+bench/performance.py full-host --duration 8 --profile --summary --cluster-options '--host-back-threads 3' \
+  --bench-options '--rate-scale 2 --warm-up 18'
+```
+
+Three alternating runs on a dedicated 32-core machine, with 120,000 offered. The back threads have extra cores, so that the shards are the limit.
+
+| | Read misses, % | Served, thousands | The shards' µs for a request | Cache bytes for a byte | Withheld cores |
+|---|---|---|---|---|---|
+| 98acf307: 2 writers | 52, 48, 57 | 101, 113, 101 | 33.3, 31.2, 35.7 | 2.45, 2.35, 2.35 | 0.5, 0.4, 0.9 |
+| 1c62060c: up to 8, with the [prefetches](shard-cpu-time.md#cache-misses) | 47, 45, 46 | 106, 97, 111 | 33.9, 37.1, 32.2 | 2.44, 2.43, 2.50 | 1.7, 1.5, 0.1 |
+
+Eight were too few, and **the rate did not change**. That version also probed every write, which cost the simulated host of `HostCpuWithReads` goodput: 0.889 of its peak
+against 0.916. With one probe in 5 ms it is 0.912.
+
 ## Headers of 512 bytes
 
 They would take the cache bytes for a guest byte from 3.3 to about 2.7, and were not built.
@@ -55,4 +77,4 @@ They would take the cache bytes for a guest byte from 3.3 to about 2.7, and were
   units writes that page twice unless its buffer merges them, and drives with 4 KiB sectors cannot do it at all.
 - The emulated drive counts bytes, so it would show the gain whether or not a drive's wear falls. That needs a real drive's count of flash writes.
 
-Load shares the headers: one run on a busy machine, whose shards were saturated at 60,000, had 2.7.
+Load shares the headers, so saturated shards are within the target of 2.6, though partly because their caches write less.

@@ -72,6 +72,39 @@ The first pair of `full-host` runs gave no result, probably because of a limit o
 - `allocation` fell from 1.4 and 1.7 to 1.2 and 1.0, and `copies` from 2.5 and 2.6 to 1.8 and 2.1.
 - Each shard, back thread and storage shard can keep up to 15 MiB more in its pools.
 
+## Cache misses
+
+Most of the time that a profile gives to checksums, ciphers and copies is the first access to a block. These are ns for a
+block in a microbenchmark on Zen 5, while other programs used the memory's bandwidth:
+
+| | In the processor's cache | Cold, 32 adjacent blocks | That, with the next block prefetched |
+|---|---|---|---|
+| XXH3 | 61 | 550 to 578 | 329 to 423 (kept) |
+| XTS in place | 332 | 817 to 993 | 623 to 712 (kept) |
+| A copy from the guest, then XTS and XXH3 | | 932 to 1,226 | |
+| XTS directly from the guest, then XXH3 | | 1,097 to 1,150 | 1,203 to 1,450 |
+
+So **encrypting from guest memory gains nothing**: the copy loads cold lines faster than the cipher does. Prefetching a block just before its own
+use gave no clear gain, and neither did AVX-512 inlined for a block's eight fingerprints (90 against 95 ns).
+
+The other changes have only profiles or counts, from a busy machine. Percentages are of a shard that serves one volume at depth 128.
+
+| Change | Before | After |
+|---|---|---|
+| A ring's next 16 requests are prefetched: reading the chain; copying the data | 2.6 to 3.1%; 3.2 to 3.5% | 0.8% for the prefetch; 1.7 to 2.6% |
+| A large record's block checksums stay in memory, 0.1% of its size: device reads for a part of it | 2 | 1 |
+| Two coroutine frames fewer for a read from the log | | Not isolated |
+| Destage prefetches the next record of a run before it verifies one | 3.3% for all verification | Not isolated |
+| `std::copy_n` for a header's entries, because g++ 12 compiles `std::ranges::copy` of constant bytes to a loop over single ones | 0.3 to 0.4% for the function | Not isolated. The same loop took 11% where it copied whole blocks |
+
+Not built:
+
+- **A hash table in place of `DirtyIndex`'s B-tree**, which takes 7 to 9% of that shard. Long queries need an order, so it would be a
+  table for each region, and reads would search both it and a tree of the longer records. I estimated no gain for a mix with 30% reads.
+- **Fewer sends and commits.** A saturated shard already has 0.13 sends and 0.08 commits for a write of that volume, so
+  they do not limit the rate. Below saturation, [waiting for a batch](commit-coalescing.md) raised the latency.
+- Half of the time in `recv` is the kernel sending an acknowledgement, which it does after two small segments whatever the socket's options.
+
 ## What stands in the way of 100 / 400
 
 | Cost at 60,000 | µs for a request | What would remove it |
