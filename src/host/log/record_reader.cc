@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/prefetch.h"
 #include "base/probe.h"
 #include "host/log/segment_io.h"
 
@@ -105,10 +104,6 @@ Future<> extract_intact_records(LogState& state, RecordRun& run, std::uint64_t& 
     if (block_count >= kSliceBlockCount) {
       co_await state.loop.yield_to_requests();
       block_count = 0;
-    }
-    if (&record != &run.records.back()) {
-      const std::uint64_t next_page = std::next(&record)->slot.page - run.pages.first;
-      prefetch_bytes(&bytes->get_bytes()[next_page * kBlockSize], kBlockSize);
     }
     Buffer record_bytes = bytes->get_slice((slot.page - run.pages.first) * kBlockSize,
                                            slot.get_data_page_count() * kBlockSize);
