@@ -94,7 +94,7 @@ The other changes have only profiles or counts, from a busy machine. Percentages
 | A ring's next 16 requests are prefetched: reading the chain; copying the data | 2.6 to 3.1%; 3.2 to 3.5% | 0.8% for the prefetch; 1.7 to 2.6% |
 | A large record's block checksums stay in memory, 0.1% of its size: device reads for a part of it | 2 | 1 |
 | Two coroutine frames fewer for a read from the log | | Not isolated |
-| Destage prefetches the next record of a run before it verifies one | 3.3% for all verification | Not isolated |
+| Destage prefetches the next record of a run (commit 788f0b36, not kept): the whole verification | 3.7% | 4.2% |
 | `std::copy_n` for a header's entries, because g++ 12 compiles `std::ranges::copy` of constant bytes to a loop over single ones | 0.3 to 0.4% for the function | Not isolated. The same loop took 11% where it copied whole blocks |
 
 Not built:
