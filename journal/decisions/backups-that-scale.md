@@ -22,6 +22,9 @@ A directory has no stored checksum. An object's last 16 bytes are its authentica
 packs of a 500 GB volume, and a changed byte elsewhere leaves them equal. The status change time costs a `stat`, and catches a write that
 restores the modification time.
 
+An unchanged backup of 2 GiB in MinIO took 2.9 s and 6.2 CPU seconds of the command and the server with release 0.1.0. It now takes 0.6 s and 0.5,
+most of it the key derivation. One of 2,000 GiB with 64 KiB in each takes 1.0 s in a directory and 2.8 s in MinIO, since it reads every index.
+
 The price: damage that the store does not notice reaches new backups for up to seven days. `SilentDamageIsRepairedAfterSevenDays` shows both
 halves.
 
@@ -39,6 +42,9 @@ the names of its snapshots and backups say what is done. It shares `base/schedul
 - **Only incomplete backups older than a finished one are deleted.** My first design deleted failed attempts before the next. A second process
   could finish such an attempt and prune its predecessor meanwhile, which left no backup.
 - **A backup whose `incomplete/` object remains is not relied on,** since its creation may still withdraw the manifest.
+- **A volume that the cluster cannot serve fails after five minutes without progress,** and failing volumes get half of the jobs. With only
+  `--timeout`, four such volumes stopped all others for a day.
+- **The CSI driver ignores the schedule's snapshot.** It refuses to delete a volume that has snapshots, so no such claim could have been deleted.
 - **Retention counts periods that have a backup,** and never an age. A schedule orders by its own names, so the managers' clock cannot make it
   prune what it has just stored.
 
@@ -56,12 +62,21 @@ I expected the data path to be. But a scheduled run listed `backups/` and `confi
 `OnlyTheCollectionListsAllBackups` holds the last two figures. The collection's listings stay, because a roster can lose a name, and the data
 of an unseen backup would be deleted. A pass that prunes is therefore still quadratic; an index by volume needs a new repository version.
 
-MEASUREMENTS
+`bench/backups.py many --store s3` has 100 volumes with 1 MiB each. These are MinIO's CPU seconds, in one run of each version:
+
+| Step | Backups present | Before | After |
+|---|---|---|---|
+| The first pass | 0 | 8.8 | 6.3 |
+| The second | 100 | 11.9 | 6.4 |
+| The third, which prunes | 200 | 22.6 | 11.6 |
+| `backup prune`, which now runs 8 volumes at once | 200 | 8.1 (9.1 s of wall time) | 3.0 (1.9 s) |
+
+What remains is constant: 40 to 70 ms of the manager's and etcd's time for each volume, and as much in the command.
 
 ## The data path
 
 CPU seconds for each GB of incompressible data, from 3 GiB on tmpfs with MinIO. The machine had 32 cores and a load of 30 to 60, so these
-are upper estimates, and the wall times (6 to 9 s) say nothing.
+are upper estimates. The wall times of 6 to 9 s reflect that load, so **1 GB/s is not shown**; it needs a run on an idle machine.
 
 | | Command | The host's shard | Its back thread | Mirror | Storage nodes | MinIO |
 |---|---|---|---|---|---|---|
@@ -70,7 +85,8 @@ are upper estimates, and the wall times (6 to 9 s) say nothing.
 
 - The command and the servers use many threads, but one volume uses one shard and one back thread. By these figures they bound a backup at about
   1.9 GB/s and a restore at about 0.9 GB/s. A restore is the write and destage path, so it gains from their speed.
-- A fifth of a restore's command was `std::ranges::copy` of bytes, which GCC 12 compiles to a loop over single bytes. It is now `std::copy_n`.
+- A fifth of a restore's command was `std::ranges::copy` of bytes, which GCC 12 compiles to a loop over single bytes. `std::copy_n` took the
+  command's user time for 3 GiB from 3.8 s to 2.4 and 2.7 s.
 - Two thirds of a backup to S3 are libcrypto: MD5, SHA-256 and AES-GCM. Object Lock needs the MD5, and a bucket policy may refuse an unsigned
   payload, so both digests stay.
 - Zeroing pages was 43% of the command in a short profile, and I suspected the buffers. It was scrypt's 128 MiB and the files on tmpfs.
