@@ -28,6 +28,8 @@ most of it the key derivation. One of 2,000 GiB with 64 KiB in each takes 1.0 s 
 The price: damage that the store does not notice reaches new backups for up to seven days. `SilentDamageIsRepairedAfterSevenDays` shows both
 halves.
 
+A backup with changes rewrites its volume's records: by calculation about 5 MB for 500 GB, which is less than the listing of its packs.
+
 A stricter prune would reread whatever the kept backup does not share with every deleted one. With hourly and daily rules, that is a day's
 changes each hour. It was not built.
 

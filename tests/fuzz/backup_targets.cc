@@ -56,6 +56,23 @@ bool run_repository(std::string_view input) {
   return read_block_values({store, get_key()}, "vm@0").is_ok();
 }
 
+// The input is the plaintext of a verification record. None may hide that an object has changed.
+bool run_verification_record(std::string_view input) {
+  const google::protobuf::LogSilencer silencer;
+  MemoryStore store;
+  const Repository repository(store, get_key());
+  const BackupEntry entry{.group = "group"};
+  const std::string key = fmt::format("{}group/{:0>{}}", kVerifiedDirectory, 0, kIdLength);
+  store.objects = {{key, get_key().encode_object(key, input)},
+                   {entry.make_data_key("pack"), "damaged"}};
+  const bool is_valid = repository.read_message<proto::BackupVerification>(key).is_ok();
+  ObjectVerifier verifier(repository, entry.group);
+  CHECK(verifier.load_records().is_ok());
+  CHECK(verifier.find_damaged_objects({"pack"}, TrustedEvidence::kReadOrWrite)->size() == 1);
+  CHECK(verifier.save_records().is_ok() && !store.objects.contains(key));
+  return is_valid;
+}
+
 // An input counts as accepted once it reaches the key derivation.
 bool run_config(std::string_view input) {
   return RepositoryKey::parse_config(input, "password").get_status().get_code() !=
@@ -68,6 +85,22 @@ FuzzTarget create_backup_repository_target() {
   return {.name = "backup_repository",
           .run_input = run_repository,
           .seed_inputs = {{0, 20, 0, 1, 42, 0, 2, 42, 0}, {0, 30, 0, 1, 56, 0, 2, 56, 0}},
+          .mutation_count = 1000};
+}
+
+FuzzTarget create_backup_verification_target() {
+  proto::BackupVerification record;
+  for (const auto evidence :
+       {proto::BackupVerification::WRITTEN, proto::BackupVerification::READ}) {
+    proto::BackupVerification::Object& object = *record.add_objects();
+    object.set_object_id("pack");
+    object.set_fingerprint(std::string(200, 'f'));
+    object.set_unix_time_seconds(1'800'000'000);
+    object.set_evidence(evidence);
+  }
+  return {.name = "backup_verification",
+          .run_input = run_verification_record,
+          .seed_inputs = {record.SerializeAsString()},
           .mutation_count = 1000};
 }
 

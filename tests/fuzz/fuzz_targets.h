@@ -31,6 +31,7 @@ FuzzTarget create_stripe_format_target();
 FuzzTarget create_stripe_replay_target();
 FuzzTarget create_backup_repository_target();
 FuzzTarget create_backup_config_target();
+FuzzTarget create_backup_verification_target();
 FuzzTarget create_master_key_target();
 
 inline std::vector<FuzzTarget> create_fuzz_targets() {
@@ -46,6 +47,7 @@ inline std::vector<FuzzTarget> create_fuzz_targets() {
           create_stripe_replay_target(),
           create_backup_repository_target(),
           create_backup_config_target(),
+          create_backup_verification_target(),
           create_master_key_target(),
           create_vhost_user_ring_target(),
           create_vhost_user_message_target(),
