@@ -41,7 +41,12 @@ class ScheduledRun {
       const std::string name = plan_.due_name;
       // Failing attempts must not accumulate snapshots.
       RETURN_IF_ERROR(delete_other_snapshots({find_parent_name(), interrupted_name, name}));
-      RETURN_IF_ERROR(volume_.create_snapshot(name));
+      if (!snapshot_names_.contains(name)) {
+        // An attempt whose snapshot was deleted still holds the name.
+        RETURN_IF_ERROR(delete_incomplete_backups(
+            [&](const DatedBackup& backup) { return backup.time == plan_.due_time; }));
+        RETURN_IF_ERROR(volume_.create_snapshot(name));
+      }
       RETURN_IF_ERROR(write_backup(name));
       // The timer remembers the future names.
       timer_.decide_creation(plan_, now_);
@@ -51,7 +56,12 @@ class ScheduledRun {
     }
     const std::string newest_name = plan_.past_names.back();
     RETURN_IF_ERROR(delete_other_snapshots({find_parent_name()}));
-    RETURN_IF_ERROR(delete_abandoned_backups(newest_name));
+    // They would keep the space of the pruned ones.
+    RETURN_IF_ERROR(delete_incomplete_backups([&](const DatedBackup& backup) {
+      return get_snapshot_name(backup.name) < newest_name || is_future_time(backup.time, now_);
+    }));
+    // An interrupted run may have left garbage.
+    RETURN_IF_ERROR(collect_garbage(repository_, group_entry_));
     return prune_backups(newest_name);
   }
 
@@ -164,19 +174,15 @@ class ScheduledRun {
     return {};
   }
 
-  // They would keep the space of the pruned ones.
-  Status delete_abandoned_backups(const std::string& newest_name) {
+  Status delete_incomplete_backups(const std::function<bool(const DatedBackup&)>& is_selected) {
     std::vector<BackupEntry> entries;
     for (const DatedBackup& backup : incomplete_) {
-      if ((get_snapshot_name(backup.name) < newest_name || is_future_time(backup.time, now_)) &&
+      if (is_selected(backup) &&
           std::ranges::count(complete_, backup.entry, &DatedBackup::entry) == 0) {
         entries.push_back(backup.entry);
       }
     }
-    // Without any, an interrupted run may still have left garbage.
-    return (entries.empty() ? collect_garbage(repository_, group_entry_)
-                            : delete_entries(repository_, entries))
-        .get_status();
+    return entries.empty() ? Status() : delete_entries(repository_, entries).get_status();
   }
 
   Status prune_backups(const std::string& newest_name) {

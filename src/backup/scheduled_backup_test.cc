@@ -205,6 +205,14 @@ TEST_F(ScheduledBackupTest, InterruptedBackupIsFinishedInALaterInterval) {
               testing::ElementsAre(HasSubstr("T000000Z"), HasSubstr("T050000Z")));
 }
 
+TEST_F(ScheduledBackupTest, InterruptedBackupWhoseSnapshotWasDeletedIsReplacedInItsInterval) {
+  interrupt_backup();
+  snapshots_.clear();
+  ASSERT_EQ(run_schedule().get_message(), "ok");
+  EXPECT_TRUE(has_latest_backup());
+  EXPECT_THAT(*list_backups(repository_, ""), SizeIs(1));
+}
+
 TEST_F(ScheduledBackupTest, UnreadableSnapshotsNeitherAccumulateNorStopTheSchedule) {
   run_for(kHourSeconds);
   interrupt_backup();
