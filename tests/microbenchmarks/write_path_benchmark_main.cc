@@ -111,7 +111,6 @@ class WritePath {
     writer_.emplace(
         client_, fragment,
         FragmentWriterOptions{
-            .get_stall_timeout = [] { return Duration(std::chrono::seconds(1)); },
             .describe_demand = [](proto::RenewLeaseRequest&) {},
             .on_window = [](bool, std::uint64_t) {},
             .on_commit = [this] { queue_.pop_record(pause_).completion.set_value(Status()); },

@@ -21,9 +21,14 @@ WitnessSender::WitnessSender(const CopyClient& client, const proto::Fragment& fr
                              std::function<void(Sequence)> on_unwitnessed_commit)
     : client_(client),
       epoch_(Epoch{fragment.epoch()}),
-      host_(get_witness_host(fragment)),
-      device_generation_(get_witness_generation(fragment)),
       on_unwitnessed_commit_(std::move(on_unwitnessed_commit)) {
+  set_witness(fragment);
+}
+
+void WitnessSender::set_witness(const proto::Fragment& fragment) {
+  CHECK(host_.empty(), "the fragment already has witness={}", host_);
+  host_ = get_witness_host(fragment);
+  device_generation_ = get_witness_generation(fragment);
   if (!host_.empty()) {
     tasks_.add_task(send_commits());
   }

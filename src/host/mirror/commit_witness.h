@@ -22,6 +22,8 @@ class WitnessSender {
   WitnessSender(const CopyClient& client, const proto::Fragment& fragment,
                 std::function<void(Sequence)> on_unwitnessed_commit);
 
+  // Requires that it has no witness yet. The fragment's witness then gets the latest commit too.
+  void set_witness(const proto::Fragment& fragment);
   void record_commit(Sequence sequence) {
     committed_sequence_ = sequence;
     changed_.notify_all();
@@ -42,7 +44,7 @@ class WitnessSender {
   const CopyClient& client_;
   Epoch epoch_;
   std::string host_;
-  std::uint64_t device_generation_;
+  std::uint64_t device_generation_ = 0;
   std::function<void(Sequence)> on_unwitnessed_commit_;
   Sequence committed_sequence_{};
   Sequence sent_sequence_{};

@@ -85,6 +85,7 @@ Future<CopyReports> CopyClient::query_hosts(Epoch fence_epoch, std::set<std::str
 Future<> CopyClient::query_host(std::string host, Query& query) const {
   auto response = co_await call<proto::CopyReport>(host, query.request, kControlCall);
   if (response.is_ok()) {
+    get_peer(host).state.record_response(get_loop().get_time());
     query.reports[host] = {std::move(response->body), get_loop().get_time()};
   }
   --query.pending_count;

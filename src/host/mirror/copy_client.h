@@ -2,15 +2,18 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "base/root_version.h"
 #include "host/mirror/copy_call_window.h"
 #include "host/mirror/copy_report.h"
 #include "host/mirror/copy_service.h"
+#include "host/mirror/detection/peer_monitor.h"
 #include "host/mirror/host_directory.h"
 #include "rpc/rpc_client.h"
 
@@ -23,6 +26,9 @@ struct CopyTransport {
   HostDirectory& directory;
   CopyService& local_service;
   std::string local_host;
+  std::vector<Endpoint> managers;
+  std::unique_ptr<PeerMonitor> peer_monitor = std::make_unique<PeerMonitor>(
+      PeerContext{loop, rpc_client, directory, local_service, local_host, managers});
   // By host.
   std::map<std::pair<std::string, CopyCallKind>, CopyCallWindow> call_windows;
 };
@@ -42,6 +48,11 @@ class CopyClient {
   const HostDirectory& get_directory() const { return transport_.directory; }
   CopyService& get_local_service() const { return transport_.local_service; }
   const std::string& get_local_host() const { return transport_.local_host; }
+  PeerMonitor& get_peer_monitor() const { return *transport_.peer_monitor; }
+  Peer& get_peer(const std::string& host) const {
+    return get_peer_monitor().get_peer(host, shard_key_);
+  }
+  std::uint32_t get_shard_key() const { return shard_key_; }
   VolumeId get_volume_id() const { return volume_id_; }
   Epoch get_lease_epoch() const { return lease_epoch_; }
   // The device generation in the directory's record of `host`, or zero.

@@ -18,7 +18,7 @@ constexpr std::size_t kMaxFullComparisonCount = 8;
 constexpr std::size_t kSampleSize = 3;
 
 struct Candidate {
-  std::tuple<bool, bool, bool, bool, bool> penalties;  // The most important one is first.
+  std::tuple<bool, bool, bool, bool, bool, bool> penalties;  // The most important one is first.
   std::uint64_t random_key = 0;
   std::size_t sample_index = 0;  // Loads are compared only within a sample.
   std::uint64_t load_iops = 0;
@@ -46,7 +46,9 @@ std::vector<std::string> rank_hosts(const CopyClient& client, const CopySelectio
       const std::uint64_t random_key = client.get_loop().generate_random();
       candidates.push_back(
           {.penalties = {selection.avoided_hosts.contains(host), report.body.is_full(),
-                         is_draining_mirror(client, host), host != client.get_local_host(),
+                         is_draining_mirror(client, host),
+                         client.get_peer_monitor().is_avoided(client.get_peer(host)),
+                         host != client.get_local_host(),
                          !selection.preferred_hosts.contains(host)},
            .random_key = random_key,
            .load_iops = report.body.mirrored_iops() + random_key % kLoadJitterIops,
@@ -98,6 +100,11 @@ void choose_witness(const CopyClient& client, std::vector<proto::Copy>& copies,
     copies.back().set_witness_host(*best);
     copies.back().set_witness_device_generation(reports.at(*best).body.device_generation());
   }
+}
+
+bool has_working_device(const CopyReports& reports) {
+  return std::ranges::any_of(
+      reports, [](const auto& entry) { return !entry.second.body.is_device_failed(); });
 }
 
 // Probes hosts in the background, and shows each answer as it arrives.
@@ -201,6 +208,15 @@ std::vector<proto::Copy> choose_copies(const CopyClient& client, const CopySelec
   return copies;
 }
 
+Future<> select_witness(const CopyClient& client, std::vector<proto::Copy>& copies) {
+  const std::vector<std::string> candidates =
+      list_witness_candidates(client.get_directory(), copies[0].host(), copies[1].host());
+  std::set<std::string> hosts(candidates.begin(), candidates.end());
+  const CopyReports reports =
+      co_await client.probe_hosts(std::move(hosts), has_working_device, kProbeGracePeriod);
+  choose_witness(client, copies, reports);
+}
+
 Future<std::vector<proto::Copy>> select_copies(const CopyClient& client, CopySelection selection) {
   const std::vector<std::string>& partners = client.get_directory().get_partners();
   std::set<std::string> hosts(partners.begin(), partners.end());
@@ -255,12 +271,8 @@ Future<std::vector<proto::Copy>> select_copies(const CopyClient& client, CopySel
     std::set<std::string> rack_hosts(rack_partners.begin(), rack_partners.end());
     std::erase_if(rack_hosts,
                   [&](const auto& host) { return selection.excluded_hosts.contains(host); });
-    CopyClient::Predicate has_working_host = [](const CopyReports& rack_reports) {
-      return std::ranges::any_of(
-          rack_reports, [](const auto& entry) { return !entry.second.body.is_device_failed(); });
-    };
     reports.merge(
-        co_await client.probe_hosts(std::move(rack_hosts), has_working_host, kProbeGracePeriod));
+        co_await client.probe_hosts(std::move(rack_hosts), has_working_device, kProbeGracePeriod));
   }
   std::vector<proto::Copy> copies = choose_copies(client, selection, reports);
   if (!copies.empty() && selection.retained_hosts.empty() && copies.back().witness_host().empty()) {

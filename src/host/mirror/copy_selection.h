@@ -35,7 +35,9 @@ std::vector<std::string> list_witness_candidates(const HostDirectory& directory,
 // free space and the least load (of a random sample, if there are many). If that gives no two
 // racks, it tries the hosts of its own rack too. Returns an empty list if not enough hosts answer.
 Future<std::vector<proto::Copy>> select_copies(const CopyClient& client, CopySelection selection);
-// The same choice among the hosts of earlier reports.
+// Names a witness in `copies`, unless no candidate answers with a working device.
+Future<> select_witness(const CopyClient& client, std::vector<proto::Copy>& copies);
+// The same choice as select_copies() among the hosts of earlier reports.
 std::vector<proto::Copy> choose_copies(const CopyClient& client, const CopySelection& selection,
                                        const CopyReports& reports);
 

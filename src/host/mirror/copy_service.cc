@@ -80,6 +80,20 @@ void CopyService::register_methods(RpcServer& server) {
   server.register_method<proto::ReadRecordRequest, proto::ReadRecordResponse>(readers, handler);
   server.register_method<proto::TrimLogRequest, proto::EmptyResponse>(roles, handler);
   server.register_method<proto::WitnessCommitRequest, proto::EmptyResponse>(roles, handler);
+  server.register_method<proto::HeartbeatRequest, proto::HeartbeatResponse>(
+      roles, [this](const PeerIdentity& /*peer*/, const auto& /*request*/) {
+        return Reply<proto::HeartbeatResponse>::make_ready(
+            Message<proto::HeartbeatResponse>{.body = create_heartbeat()});
+      });
+}
+
+proto::HeartbeatResponse CopyService::create_heartbeat() const {
+  proto::HeartbeatResponse heartbeat;
+  encode_copy_load(log_.is_ok() ? (*log_)->get_write_load() : WriteLoad(),
+                   scheduling_delay_.get_peak_delay(), loop_.get_time(), *heartbeat.mutable_load());
+  heartbeat.set_has_pending_appends(receiver_.has_pending_appends());
+  heartbeat.set_completed_append_count(completed_append_count_);
+  return heartbeat;
 }
 
 Status CopyService::get_device_status() const {
@@ -284,6 +298,7 @@ Status CopyService::finish_append(const RecordKey& key, const AppendAuthority& a
                                   Status status) {
   RETURN_IF_ERROR(std::move(status));
   progress_time_ = loop_.get_time();
+  ++completed_append_count_;
   // A fence that arrived meanwhile reported the log without this record.
   return validate_append(key, authority);
 }

@@ -11,11 +11,12 @@
 #include "base/synchronization.h"
 #include "base/task_set.h"
 #include "host/log/write_log.h"
-#include "host/mirror/copy_delays.h"
+#include "host/mirror/detection/copy_load.h"
 #include "host/mirror/record_receiver.h"
 #include "host/mirror/usage_journal.h"
 #include "io/loop/event_loop.h"
 #include "proto/control.pb.h"
+#include "proto/heartbeat.pb.h"
 #include "proto/mirror.pb.h"
 #include "qos/admission/budget_allocator.h"
 #include "qos/admission/window_allocator.h"
@@ -81,7 +82,7 @@ class CopyService {
   Status finish_append(const RecordKey& key, const AppendAuthority& authority, Status status);
   // When an append of any volume last succeeded.
   TimePoint get_progress_time() const { return progress_time_; }
-  SchedulingDelayMeter& get_scheduling_delay() { return scheduling_delay_; }
+  proto::HeartbeatResponse create_heartbeat() const;
 
   // Frees the records that `record` shows to be trimmed or outside a seal. An outdated record is
   // safe to pass: it frees less.
@@ -141,6 +142,7 @@ class CopyService {
   CopyServiceOptions options_;
   TimePoint start_time_;
   TimePoint progress_time_;
+  std::uint64_t completed_append_count_ = 0;
   // Damaged records whose rewrite has not been read back. They are still reported as damaged.
   std::set<std::tuple<VolumeId, Epoch, Sequence>> unverified_rewrites_;
   // Of the latest series of failures in verify_rewrite().

@@ -18,29 +18,24 @@ constexpr Duration kRetryInterval = milliseconds(25);
 constexpr Duration kMaxStageWait = milliseconds(20);
 // How long other volumes' progress shows that a record is only waiting in a queue.
 constexpr Duration kMaxQueueDuration = std::chrono::seconds(10);
-// If neither copy makes progress, the cause is probably shared, and a new fragment would stall too.
-constexpr Duration kSharedStallTimeout = std::chrono::seconds(1);
-constexpr Duration kMaxSlowTimeout = milliseconds(19'200);
-// After this long without a record, the latency of earlier ones extends no timeout.
-constexpr Duration kLatencyMemory = std::chrono::seconds(10);
+// A device is stalled if it completes nothing for this many times a recent latency: its own, which
+// a queue may explain up to a limit, or that of the other copy, since all devices may be slow.
+constexpr int kStallLatencyFactor = 4;
+constexpr Duration kMaxDeviceQueueTimeout = std::chrono::seconds(2);
+constexpr Duration kMaxSlowDeviceTimeout = milliseconds(18'000);
+// For two devices that complete nothing, or a copy that answers heartbeats but receives no record.
+constexpr Duration kUnexplainedStallTimeout = std::chrono::seconds(1);
+// A renewal that is this late starts heartbeats.
+constexpr Duration kLateRenewalDelay = milliseconds(100);
+// Without a record, only the lease depends on a copy, and it lasts longer.
+constexpr Duration kIdleSilenceTimeout = milliseconds(300);
+constexpr Duration kSlownessLifetime = std::chrono::seconds(10);
 // Abandoning a call makes its connection check whether it is silent.
 constexpr Duration kSilentAppendTimeout = std::chrono::seconds(2);
-// A copy is slow if it trails the other one by kMaxLag on every record for kMaxLagDuration, and
-// its device or its round trip is the cause. For a device of varying latency, most records suffice.
-constexpr Duration kMaxLag = milliseconds(25);
-constexpr Duration kMaxLagDuration = std::chrono::seconds(1);
-// A volume that rarely writes would otherwise be sealed for two unrelated delays.
-constexpr std::uint64_t kMinLaggingRecordCount = 6;
-constexpr int kSimilarSpeedFactor = 4;
 
 const proto::Copy& get_fragment_copy(const proto::Fragment& fragment, int index) {
   CHECK(fragment.copies_size() == 2, "copy_count={}", fragment.copies_size());
   return fragment.copies(index);
-}
-
-// It stays zero unless earlier fragments have committed nothing.
-ObservedTimeout create_observed_timeout(const FragmentWriterOptions& options) {
-  return ObservedTimeout(options.initial_slow_timeout > Duration() ? kMaxSlowTimeout : Duration());
 }
 
 Future<StageTicket> wait_for_transfer(EventLoop& loop, StageTicket ticket,
@@ -65,24 +60,20 @@ FragmentWriter::FragmentWriter(const CopyClient& client, const proto::Fragment& 
       loop_(client.get_loop()),
       epoch_(Epoch{fragment.epoch()}),
       options_(std::move(options)),
-      copies_{
-          {{{client, get_fragment_copy(fragment, 0), epoch_}, create_observed_timeout(options_)},
-           {{client, get_fragment_copy(fragment, 1), epoch_}, create_observed_timeout(options_)}}},
+      copies_{{{{client, get_fragment_copy(fragment, 0), epoch_},
+                client.get_peer(get_fragment_copy(fragment, 0).host())},
+               {{client, get_fragment_copy(fragment, 1), epoch_},
+                client.get_peer(get_fragment_copy(fragment, 1).host())}}},
       next_sequence_(Sequence{fragment.first_sequence()}),
-      witness_(client, fragment, options_.on_unwitnessed_commit),
-      commit_timeout_(create_observed_timeout(options_)) {
+      witness_(client, fragment, options_.on_unwitnessed_commit) {
   for (std::size_t index = 0; index < kCopyCount; ++index) {
     tasks_.add_task(renew_lease_periodically(index));
   }
-  tasks_.add_task(detect_stalls());
+  tasks_.add_task(watch_copies());
 }
 
 void FragmentWriter::append_record(const RecordHeader& header, const BlockData& data,
                                    const StageTicket& ticket, TimePoint now) {
-  if (pending_.empty() && commit_timeout_.find_timeout() &&
-      now - last_commit_time_ >= kLatencyMemory) {
-    commit_timeout_.forget_latencies();
-  }
   PendingRecord& pending = pending_.emplace_back(*this, next_sequence_, header, data, now);
   ++next_sequence_;
   const CopyAppender::Route route =
@@ -90,7 +81,7 @@ void FragmentWriter::append_record(const RecordHeader& header, const BlockData& 
                              : CopyAppender::Route{client_.choose_channel(data.checksums.size())};
   start_append(pending.appends[1], route, now);
   start_append(pending.appends[0], route, now);
-  record_appended_.notify_all();
+  wait_started_.notify_all();
 }
 
 Future<StageTicket> FragmentWriter::stage_data(const BlockData& data) {
@@ -131,6 +122,7 @@ void FragmentWriter::handle_result(Append& append) {
   if (status.is_ok()) {
     state.append_status = status;
     append.sync_time = loop_.get_time();
+    state.peer.state.record_acknowledgement(append.attempt_time, *append.sync_time);
     commit_synced_records();
   } else if (append.is_staged && status.get_code() == ErrorCode::kNotFound) {
     repeat_append(append);
@@ -168,20 +160,13 @@ void FragmentWriter::commit_synced_records() {
     const TimePoint start_time = std::max(last_commit_time_, pending_.front().send_time);
     last_commit_time_ = std::max({last_commit_time_, *sync_times[0], *sync_times[1]});
     const Duration wait = last_commit_time_ - start_time;
-    commit_timeout_.record_latency(last_commit_time_ - pending_.front().send_time,
-                                   last_commit_time_);
     for (std::size_t index = 0; index < kCopyCount; ++index) {
-      const TimePoint sync_time = *sync_times[index];
-      Duration& net_lag = copies_[index].net_lag_duration;
-      std::optional<TimePoint>& lag_start_time = copies_[index].lag_start_time;
-      if (sync_time - *sync_times[1 - index] < kMaxLag) {
-        lag_start_time.reset();
-        copies_[index].lagging_record_count = 0;
-        net_lag = std::max(net_lag - wait, Duration());
-      } else {
-        lag_start_time = lag_start_time.value_or(sync_time);
-        ++copies_[index].lagging_record_count;
-        net_lag = std::min(net_lag + wait, 2 * kMaxLagDuration);
+      Peer& peer = copies_[index].peer;
+      copies_[index].record_stall.reset_duration(last_commit_time_);
+      peer.state.record_commit(wait, *sync_times[index] - *sync_times[1 - index]);
+      if (peer.state.is_lagging()) {
+        client_.get_peer_monitor().start_comparison(peer, copies_[1 - index].peer,
+                                                    client_.get_shard_key());
       }
     }
     witness_.record_commit(pending_.front().sequence);
@@ -198,33 +183,34 @@ Future<> FragmentWriter::renew_lease_periodically(std::size_t copy_index) {
   request.body.set_epoch(to_integer(epoch_));
   request.body.set_incarnation(copy.incarnation());
   request.body.set_is_local(state.appender.is_local());
-  SchedulingDelayMeter& own_delay = client_.get_local_service().get_scheduling_delay();
-  std::optional<TimePoint> silence_start_time;
+  PeerState& peer_state = state.peer.state;
   while (true) {
-    const CallOptions options{.timeout = get_stall_timeout(copy_index) + kRenewalInterval};
     options_.describe_demand(request.body);
     if (client_.get_local_service().is_stopping()) {
       request.body.set_stopping_host(client_.get_local_host());
     }
     const TimePoint send_time = loop_.get_time();
-    const auto response =
-        co_await client_.call<proto::RenewLeaseResponse>(copy.host(), request, options);
+    const CallOptions options{.timeout =
+                                  peer_state.get_silence_timeout(send_time) + kUsableLeasePeriod};
+    auto call = client_.call<proto::RenewLeaseResponse>(copy.host(), request, options);
+    if (!call.is_ready()) {
+      Future<> timer = loop_.sleep_for(kLateRenewalDelay);
+      co_await wait_for_any(call, timer);
+    }
+    if (!call.is_ready()) {
+      state.renewal_start_time = send_time;
+      wait_started_.notify_all();
+    }
+    const auto response = co_await call;
+    // A timeout is no verdict: the heartbeats decide whether the copy is silent.
     if (response.get_status().get_code() != ErrorCode::kTimeout) {
-      silence_start_time.reset();
+      state.renewal_start_time.reset();
       state.renewal_status = response.get_status();
-    } else {
-      own_delay.record_expiry(send_time + options.timeout);
-      silence_start_time = silence_start_time.value_or(send_time);
-      // The timeout may have grown during the call.
-      if (loop_.get_time() - *silence_start_time >=
-          get_stall_timeout(copy_index) + kRenewalInterval) {
-        state.renewal_status = response.get_status();
-      }
     }
     if (response.is_ok()) {
-      state.delays.record_response(response->body.load(), send_time, loop_.get_time(),
-                                   own_delay.get_peak_delay());
-      state.renewal_timeout.record_latency(loop_.get_time() - send_time, loop_.get_time());
+      const TimePoint now = loop_.get_time();
+      peer_state.record_round_trip(send_time, now);
+      peer_state.record_load(response->body.load(), now);
       state.lease_expiry = send_time + kUsableLeasePeriod;
       state.budget_bytes = response->body.dirty_budget_bytes();
       state.absent_bytes = std::min(response->body.absent_bytes(), state.budget_bytes);
@@ -240,19 +226,39 @@ Future<> FragmentWriter::renew_lease_periodically(std::size_t copy_index) {
     options_.on_change();
     // All volumes renew at the same instants, so each pair of shards exchanges one packet.
     const Duration interval = response.is_ok() ? kRenewalInterval : kRetryInterval;
-    Future<> timer = loop_.sleep_for(interval - loop_.get_time().time_since_epoch() % interval);
-    state.early_renewal = {};
-    Future<> early_renewal = state.early_renewal.get_future();
-    co_await wait_for_any(timer, early_renewal);
+    co_await loop_.sleep_for(interval - loop_.get_time().time_since_epoch() % interval);
   }
 }
 
-Duration FragmentWriter::get_stall_timeout(std::size_t copy_index) const {
-  const Duration own_delay = client_.get_local_service().get_scheduling_delay().get_peak_delay();
-  const CopyDelays& delays = copies_[copy_index].delays;
-  return std::max({options_.get_stall_timeout(), delays.get_scheduling_allowance(own_delay),
-                   delays.get_backlog_allowance(),
-                   copies_[copy_index].renewal_timeout.find_timeout().value_or(Duration())});
+Future<> FragmentWriter::watch_copies() {
+  while (true) {
+    if (pending_.empty() && !copies_[0].renewal_start_time && !copies_[1].renewal_start_time) {
+      co_await wait_started_.wait();
+    }
+    co_await client_.get_peer_monitor().wait_for_poll();
+    watch_copy(0);
+    watch_copy(1);
+    if (has_suspect_copy()) {
+      abandon_silent_appends();
+      options_.on_change();
+    }
+  }
+}
+
+void FragmentWriter::watch_copy(std::size_t copy_index) {
+  CopyState& state = copies_[copy_index];
+  TimePoint start_time = state.renewal_start_time.value_or(TimePoint::max());
+  if (lacks_oldest_record(copy_index)) {
+    start_time = std::min(start_time, pending_.front().send_time);
+    const TimePoint progress_time = get_progress_time(copy_index);
+    if (std::exchange(state.progress_time, progress_time) < progress_time) {
+      state.record_stall.reset_duration(progress_time);
+    }
+    state.record_stall.record_observation(progress_time, loop_.get_time());
+  }
+  if (start_time != TimePoint::max()) {
+    client_.get_peer_monitor().poll_peer(state.peer, start_time, client_.get_shard_key());
+  }
 }
 
 // A copy that completes other volumes' records has a queue. Replacing it would add to the load.
@@ -261,76 +267,62 @@ TimePoint FragmentWriter::get_progress_time(std::size_t copy_index) const {
   const TimePoint start_time = std::max(pending_.front().send_time, last_commit_time_);
   const TimePoint progress_time =
       std::max(state.appender.get_progress_time(pending_.front().appends[copy_index].attempt),
-               state.delays.get_backlog_time());
+               state.peer.state.get_backlog_time());
   return std::clamp(progress_time, start_time, start_time + kMaxQueueDuration);
 }
 
-TimePoint FragmentWriter::get_stall_deadline(std::size_t copy_index) const {
-  const std::array<Append, kCopyCount>& appends = pending_.front().appends;
-  if (appends[copy_index].sync_time) {
-    return TimePoint::max();
-  }
-  const TimePoint progress_time = get_progress_time(copy_index);
-  const Duration timeout = get_stall_timeout(copy_index);
-  const bool is_shared = !appends[1 - copy_index].sync_time &&
-                         get_progress_time(1 - copy_index) < progress_time + timeout / 2;
-  // A paused or partitioned copy answers no renewal, so it does not get the slow timeout.
-  const TimePoint slow_deadline = std::min(
-      progress_time + get_slow_timeout(), copies_[copy_index].delays.get_response_time() + timeout);
-  return std::max(progress_time + (is_shared ? std::max(timeout, kSharedStallTimeout) : timeout),
-                  slow_deadline);
+Duration FragmentWriter::get_unexplained_stall_timeout() const {
+  const bool has_committed = last_commit_time_ != TimePoint();
+  return kUnexplainedStallTimeout * (1U << (has_committed ? 0 : options_.initial_backoff_exponent));
 }
 
-// Halfway to a stall, an early renewal asks whether the copy works on other hosts' records. Returns
-// the time of the next call.
-TimePoint FragmentWriter::poll_silent_copy(std::size_t copy_index) {
-  CopyState& state = copies_[copy_index];
-  if (pending_.front().appends[copy_index].sync_time) {
-    return TimePoint::max();
-  }
-  const Duration timeout = get_stall_timeout(copy_index);
-  TimePoint progress_time = get_progress_time(copy_index);
-  if (get_slow_timeout() > timeout) {
-    progress_time = std::max(progress_time, state.delays.get_response_time());
-  }
-  const TimePoint poll_time = progress_time + timeout / 2;
-  if (loop_.get_time() < poll_time) {
-    return poll_time;
-  }
-  if (std::exchange(state.polled_progress_time, progress_time) != progress_time) {
-    state.early_renewal.set_value();
-  }
-  return loop_.get_time() + kRetryInterval;
+Duration FragmentWriter::compute_device_timeout(std::size_t copy_index, TimePoint now) const {
+  const PeerState& peer = copies_[copy_index].peer.state;
+  const PeerState& other = copies_[1 - copy_index].peer.state;
+  // If neither device makes progress, the cause is probably shared, and another would stall too.
+  const bool is_shared = lacks_oldest_record(1 - copy_index) &&
+                         2 * other.get_device_stall() >= peer.get_device_stall();
+  return std::max(
+      {peer.get_silence_timeout(now),
+       std::min(kStallLatencyFactor * peer.get_peak_append_latency(now), kMaxDeviceQueueTimeout),
+       std::min(kStallLatencyFactor * other.get_peak_append_latency(now), kMaxSlowDeviceTimeout),
+       is_shared ? get_unexplained_stall_timeout() : Duration()});
 }
 
-Future<> FragmentWriter::detect_stalls() {
-  while (true) {
-    if (pending_.empty()) {
-      co_await record_appended_.wait();
-      continue;
-    }
-    const TimePoint poll_time = std::min(poll_silent_copy(0), poll_silent_copy(1));
-    const TimePoint deadline = std::min(get_stall_deadline(0), get_stall_deadline(1));
-    if (const TimePoint now = loop_.get_time(); now < deadline) {
-      // An extended timeout may shrink meanwhile.
-      const TimePoint wake_time =
-          std::min({poll_time, deadline, now + options_.get_stall_timeout() / 2});
-      co_await loop_.sleep_until(wake_time);
-      client_.get_local_service().get_scheduling_delay().record_expiry(wake_time);
-    } else {
-      abandon_silent_appends();
-      options_.on_change();
-      co_await loop_.sleep_for(kRetryInterval);
-    }
+Status FragmentWriter::get_progress_status(std::size_t copy_index, TimePoint now) const {
+  const CopyState& state = copies_[copy_index];
+  const PeerState& peer = state.peer.state;
+  const Duration device_timeout = compute_device_timeout(copy_index, now);
+  const Duration record_stall = state.record_stall.get_duration();
+  if (std::min(peer.get_device_stall(), record_stall) >= device_timeout) {
+    COUNT_PROBE("mirror.stalled_device_detected");
+    return make_error(ErrorCode::kTimeout,
+                      "its cache device has completed no record within timeout_ms={}",
+                      device_timeout / milliseconds(1));
   }
+  // It allows for two retransmission timeouts of TCP, and for the queues that records have met.
+  const Duration path_timeout = std::max(
+      {get_unexplained_stall_timeout(), device_timeout + 2 * kPeerPollInterval,
+       std::min(kStallLatencyFactor * peer.get_peak_append_latency(now), kMaxQueueDuration)});
+  // The silence rule decides about a copy that does not answer.
+  if (record_stall >= path_timeout && !peer.is_overdue(now)) {
+    COUNT_PROBE("mirror.blocked_path_detected");
+    return make_error(ErrorCode::kTimeout,
+                      "it answers heartbeats, but sequence={} is not synced after timeout_ms={}",
+                      pending_.front().sequence, path_timeout / milliseconds(1));
+  }
+  return {};
 }
 
 void FragmentWriter::abandon_silent_appends() {
+  if (pending_.empty()) {
+    return;
+  }
   const TimePoint now = loop_.get_time();
   for (Append& append : pending_.front().appends) {
     if (append.attempt.call && append.attempt.result.is_pending() &&
         now - append.attempt_time >= kSilentAppendTimeout &&
-        now >= get_stall_deadline(append.copy_index)) {
+        !get_copy_status(append.copy_index).is_ok()) {
       append.attempt.call.reset();
       record_failure(append, make_error(ErrorCode::kTimeout, "no response within timeout_ms={}",
                                         kSilentAppendTimeout / milliseconds(1)));
@@ -356,29 +348,32 @@ Status FragmentWriter::get_copy_status(std::size_t copy_index) const {
   const CopyState& state = copies_[copy_index];
   RETURN_IF_ERROR(state.renewal_status);
   RETURN_IF_ERROR(state.append_status);
-  if (!pending_.empty() && loop_.get_time() >= get_stall_deadline(copy_index)) {
-    return make_error(ErrorCode::kTimeout, "sequence={} is not synced after timeout_ms={}",
-                      pending_.front().sequence, get_stall_timeout(copy_index) / milliseconds(1));
+  const PeerState& peer = state.peer.state;
+  const bool lacks_record = lacks_oldest_record(copy_index);
+  if (!lacks_record && (!state.renewal_start_time || peer.get_silence() < kIdleSilenceTimeout)) {
+    return {};
   }
-  // Two saturated devices of similar speed differ only in the lengths of their queues.
-  const Duration allowance = state.delays.get_backlog_allowance();
-  const bool is_saturation_shared =
-      allowance > Duration() &&
-      kSimilarSpeedFactor * copies_[1 - copy_index].delays.get_peak_backlog_allowance() >=
-          allowance;
-  const bool always_trails =
-      state.lag_start_time && state.lagging_record_count >= kMinLaggingRecordCount &&
-      last_commit_time_ - *state.lag_start_time >= kMaxLagDuration && state.delays.is_slow();
-  const bool mostly_trails = state.net_lag_duration >= kMaxLagDuration &&
-                             state.delays.has_varying_latency() &&
-                             !copies_[1 - copy_index].delays.has_varying_latency();
-  if ((always_trails || mostly_trails) && loop_.get_time() - last_commit_time_ < kMaxLagDuration &&
-      !is_saturation_shared) {
-    COUNT_PROBE("mirror.slow_copy_detected");
-    return make_error(ErrorCode::kTimeout, "it trails the other copy by more than lag_ms={}",
-                      kMaxLag / milliseconds(1));
+  const TimePoint now = loop_.get_time();
+  if (peer.is_silent(now)) {
+    COUNT_PROBE("mirror.silent_copy_detected");
+    return make_error(ErrorCode::kTimeout, "it has answered no heartbeat within timeout_ms={}",
+                      peer.get_silence_timeout(now) / milliseconds(1));
   }
-  return {};
+  return lacks_record ? get_progress_status(copy_index, now) : Status();
+}
+
+// A verdict that precedes the fragment has been weighed in the choice of its copies.
+const Peer* FragmentWriter::find_slow_copy() const {
+  const Peer* slow_copy = nullptr;
+  for (const CopyState& state : copies_) {
+    const std::optional<Slowness>& slowness = state.peer.slowness;
+    if (slowness && slowness->time > open_time_ &&
+        loop_.get_time() < slowness->time + kSlownessLifetime &&
+        (slow_copy == nullptr || !slowness->faster_hosts.empty())) {
+      slow_copy = &state.peer;
+    }
+  }
+  return slow_copy;
 }
 
 std::set<std::string> FragmentWriter::find_suspect_hosts() const {

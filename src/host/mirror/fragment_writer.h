@@ -12,19 +12,13 @@
 #include "host/log/format/record.h"
 #include "host/mirror/commit_witness.h"
 #include "host/mirror/copy_appender.h"
-#include "host/mirror/copy_delays.h"
 #include "proto/metadata.pb.h"
 
 namespace twinblk {
 
 struct FragmentWriterOptions {
-  // A copy is suspect if it lacks the oldest record and makes no progress for this long. The writer
-  // extends that while either host waits for its CPU.
-  std::function<Duration()> get_stall_timeout;
-  // Positive if earlier fragments committed nothing within that timeout. A copy that answers its
-  // renewals then has this long for the first record, and later as long as the observed latency
-  // requires.
-  Duration initial_slow_timeout{};
+  // Until the first commit, the timeout for a stall without a known cause is doubled this often.
+  unsigned initial_backoff_exponent = 0;
   // Sets the paid rate, weight, activity, dirty bytes and committed sequence of a request whose
   // is_local is set.
   std::function<void(proto::RenewLeaseRequest&)> describe_demand;
@@ -70,16 +64,15 @@ class FragmentWriter {
   bool has_valid_lease() const;
   // The smaller of the two copies' grants.
   std::uint64_t get_budget_bytes() const;
-  // The copies that are failing, silent or slow now. A copy stops being suspect if it recovers.
+  // The copies that are failing, silent or stalled now. A copy stops being suspect if it recovers.
   std::set<std::string> find_suspect_hosts() const;
   bool has_suspect_copy() const;
+  void set_witness(const proto::Fragment& fragment) { witness_.set_witness(fragment); }
   bool has_failed_witness() const { return witness_.has_failed(); }
   // True if no copy has answered with an error.
   bool is_only_delayed() const;
-  // The present timeout of a copy that answers its renewals; see initial_slow_timeout.
-  Duration get_slow_timeout() const {
-    return commit_timeout_.find_timeout().value_or(options_.initial_slow_timeout);
-  }
+  // A copy that a comparison has recently found slow, or null. One with a faster partner is first.
+  const Peer* find_slow_copy() const;
   // Names the suspects and the causes; empty if there are none.
   std::string describe_problem() const;
   // Of the oldest uncommitted record, if there is one.
@@ -90,20 +83,17 @@ class FragmentWriter {
 
   struct CopyState {
     CopyAppender appender;
-    ObservedTimeout renewal_timeout;
+    Peer& peer;
     TimePoint lease_expiry;
     std::uint64_t budget_bytes = 0;
     std::uint64_t absent_bytes = 0;  // See proto::RenewLeaseResponse.
     Status append_status;
     Status renewal_status;
-    // Set while every committed record reached this copy much later than the other one.
-    std::optional<TimePoint> lag_start_time;
-    std::uint64_t lagging_record_count = 0;  // Since lag_start_time.
-    // The time in which it trailed the other copy, less the time in which it did not. Bounded.
-    Duration net_lag_duration{};
-    CopyDelays delays;
-    TimePoint polled_progress_time;  // The progress time that last caused an early renewal.
-    Promise<void> early_renewal;
+    // Set while a renewal is late.
+    std::optional<TimePoint> renewal_start_time;
+    // For how long the oldest record has waited for this copy without any progress there.
+    ObservedDuration record_stall;
+    TimePoint progress_time;  // At the latest poll.
   };
 
   struct PendingRecord;
@@ -147,14 +137,17 @@ class FragmentWriter {
   Future<> transfer_data(const BlockData& data, CopyAppender::Route route, Promise<Status> result);
   void commit_synced_records();
   Future<> renew_lease_periodically(std::size_t copy_index);
-  Future<> detect_stalls();
-  TimePoint poll_silent_copy(std::size_t copy_index);
+  Future<> watch_copies();
+  void watch_copy(std::size_t copy_index);
   void abandon_silent_appends();
-  Duration get_stall_timeout(std::size_t copy_index) const;
-  // These require an uncommitted record. The copy must lack the oldest one.
+  bool lacks_oldest_record(std::size_t copy_index) const {
+    return !pending_.empty() && !pending_.front().appends[copy_index].sync_time;
+  }
+  // These require that the copy lacks the oldest record.
   TimePoint get_progress_time(std::size_t copy_index) const;
-  // TimePoint::max() if the copy has the oldest record.
-  TimePoint get_stall_deadline(std::size_t copy_index) const;
+  Duration get_unexplained_stall_timeout() const;
+  Duration compute_device_timeout(std::size_t copy_index, TimePoint now) const;
+  Status get_progress_status(std::size_t copy_index, TimePoint now) const;
   Status get_copy_status(std::size_t copy_index) const;
 
   const CopyClient& client_;
@@ -167,8 +160,8 @@ class FragmentWriter {
   std::uint64_t last_stage_id_ = 0;
   std::list<PendingRecord, PoolAllocator<PendingRecord>> pending_;
   TimePoint last_commit_time_;
-  ObservedTimeout commit_timeout_;
-  Condition record_appended_;
+  TimePoint open_time_ = loop_.get_time();
+  Condition wait_started_;
   Future<> retries_;
   TaskSet tasks_;
 };

@@ -71,7 +71,6 @@ class FragmentWriterTest : public testing::Test {
     writer_.emplace(
         client_, fragment,
         FragmentWriterOptions{
-            .get_stall_timeout = [] { return 1s; },
             .describe_demand = [](proto::RenewLeaseRequest&) {},
             .on_window = [](bool, std::uint64_t) {},
             .on_commit = [this] { commit_.set_value(); },

@@ -25,6 +25,7 @@ class RecordReceiver {
   void register_methods(RpcServer& server);
   // Frees the staged data whose append never arrived.
   void remove_expired_data();
+  bool has_pending_appends() const { return !appends_.empty(); }
 
  private:
   struct IncomingAppend;

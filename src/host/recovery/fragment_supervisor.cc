@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "base/backoff.h"
 #include "base/probe.h"
@@ -15,24 +16,17 @@ namespace {
 using std::chrono::milliseconds;
 using std::chrono::seconds;
 
-constexpr Duration kStallTimeout = milliseconds(150);
 constexpr Duration kRetryInterval = milliseconds(50);
 constexpr Duration kMaxRetryInterval = milliseconds(400);
 constexpr Duration kShortFragmentLifetime = seconds(2);
 constexpr unsigned kMaxBackoffExponent = 4;
-// For fragments that are sealed before their first commit, although no copy has an error.
-constexpr unsigned kMaxUncommittedBackoffExponent = 8;
+constexpr Duration kReplacementReportDuration = seconds(60);
 constexpr Duration kFailureMemory = seconds(10);
 // How long a fragment stays on two other hosts before this host's device is tried again. Most
-// stalls are brief, but each attempt on a device that is still slow delays writes by kStallTimeout.
+// stalls are brief, but each attempt on a device that is still slow stalls writes again.
 constexpr Duration kMinLocalRetryInterval = seconds(2);
 constexpr Duration kMaxLocalRetryInterval = seconds(30);
-constexpr Duration kDrainSearchInterval = seconds(1);
-
-// The timeout grows while fragments keep failing early, as on an overloaded cluster.
-Duration compute_backoff_timeout(unsigned short_fragment_count) {
-  return kStallTimeout * (1U << (std::max(short_fragment_count, 1U) - 1));
-}
+constexpr Duration kMoveSearchInterval = seconds(1);
 
 template <typename Copies>
 std::ptrdiff_t count_draining_mirrors(const CopyClient& client, const Copies& copies) {
@@ -80,6 +74,22 @@ std::string FragmentSupervisor::describe_problem() const {
                          : fmt::format("writes wait: {}", status_);
 }
 
+std::string FragmentSupervisor::describe_slowness() const {
+  if (const Peer* slow_copy = writer_ ? writer_->find_slow_copy() : nullptr) {
+    return fmt::format("writes are slow, because {}", slow_copy->slowness->description);
+  }
+  if (replaced_slowness_ &&
+      loop_.get_time() < replaced_slowness_->time + kReplacementReportDuration) {
+    return fmt::format("a copy was replaced, because {}", replaced_slowness_->description);
+  }
+  return {};
+}
+
+const Peer* FragmentSupervisor::find_replaceable_copy() const {
+  const Peer* slow_copy = writer_ ? writer_->find_slow_copy() : nullptr;
+  return slow_copy != nullptr && !slow_copy->slowness->faster_hosts.empty() ? slow_copy : nullptr;
+}
+
 bool FragmentSupervisor::needs_new_fragment() const {
   return !writer_ || writer_->has_suspect_copy() || is_local_retry_due();
 }
@@ -94,6 +104,51 @@ bool FragmentSupervisor::has_draining_mirror() const {
   return open != nullptr && count_draining_mirrors(scope_.copies, open->copies()) > 0;
 }
 
+bool FragmentSupervisor::is_witness_missing() const {
+  const proto::Fragment* open = find_open_fragment(scope_.metadata.get_record());
+  return open != nullptr && writer_witness_.empty() &&
+         !list_witness_candidates(scope_.copies.get_directory(), open->copies(0).host(),
+                                  open->copies(1).host())
+              .empty();
+}
+
+bool FragmentSupervisor::can_add_witness() const {
+  return loop_.get_cluster_version().allows(Release::kVersion2);
+}
+
+// The record decides, since an addition can commit after its call has failed.
+void FragmentSupervisor::follow_witness() {
+  const proto::Fragment* open = find_open_fragment(scope_.metadata.get_record());
+  if (open == nullptr || Epoch{open->epoch()} != writer_epoch_ || !writer_witness_.empty()) {
+    return;
+  }
+  writer_witness_ = get_witness_host(*open);
+  if (!writer_witness_.empty()) {
+    COUNT_PROBE("host.witness_added");
+    writer_->set_witness(*open);
+  } else if (can_add_witness() && !witness_addition_.is_pending() && is_witness_missing()) {
+    witness_addition_ = add_witness();
+  }
+}
+
+Future<> FragmentSupervisor::add_witness() {
+  const proto::Fragment open = *find_open_fragment(scope_.metadata.get_record());
+  std::vector<proto::Copy> copies(open.copies().begin(), open.copies().end());
+  co_await select_witness(scope_.copies, copies);
+  const proto::Fragment* current = find_open_fragment(scope_.metadata.get_record());
+  if (!copies.back().witness_host().empty() && current != nullptr &&
+      current->epoch() == open.epoch()) {
+    proto::UpdateLeaseRequest request;
+    auto& replacement = *request.mutable_replace_copies();
+    replacement.set_fragment_epoch(open.epoch());
+    // The request must not replace the copies of the fragment once that is sealed.
+    replacement.set_expected_revision(scope_.metadata.get_record().revision());
+    replacement.mutable_copies()->Add(copies.begin(), copies.end());
+    std::ignore = co_await scope_.update_lease(std::move(request), index_.get_destaged_sequence());
+  }
+  co_await loop_.sleep_for(kMoveSearchInterval);
+}
+
 // A draining witness is given up even without a successor, since its host will be switched off.
 bool FragmentSupervisor::needs_other_witness() const {
   const proto::Fragment* open = find_open_fragment(scope_.metadata.get_record());
@@ -102,16 +157,15 @@ bool FragmentSupervisor::needs_other_witness() const {
   }
   const HostDirectory& directory = scope_.copies.get_directory();
   if (writer_witness_.empty()) {
-    return !list_witness_candidates(directory, open->copies(0).host(), open->copies(1).host())
-                .empty();
+    return !can_add_witness() && is_witness_missing();
   }
   return directory.is_draining(writer_witness_) || get_witness_host(*open) != writer_witness_ ||
          (writer_ && writer_->has_failed_witness()) ||
          !is_witness_device(*open, scope_.copies.get_registered_generation(writer_witness_));
 }
 
-bool FragmentSupervisor::is_drain_target(const std::vector<proto::Copy>& copies,
-                                         const CopySelection& selection) const {
+bool FragmentSupervisor::is_move_target(const std::vector<proto::Copy>& copies,
+                                        const CopySelection& selection) const {
   const proto::Fragment* open = find_open_fragment(scope_.metadata.get_record());
   const auto is_avoided = [&](const proto::Copy& copy) {
     return selection.avoided_hosts.contains(copy.host());
@@ -121,6 +175,13 @@ bool FragmentSupervisor::is_drain_target(const std::vector<proto::Copy>& copies,
   }
   const auto order = count_draining_mirrors(scope_.copies, copies) <=>
                      count_draining_mirrors(scope_.copies, open->copies());
+  const auto is_preferred = [&](const proto::Copy& copy) {
+    return selection.preferred_hosts.contains(copy.host());
+  };
+  if (std::is_lteq(order) && find_replaceable_copy() != nullptr &&
+      std::ranges::all_of(copies, is_preferred)) {
+    return true;
+  }
   // A failed witness without a successor is no reason to open a fragment on a draining mirror.
   if (std::is_eq(order) && has_draining_mirror() && copies.back().witness_host().empty() &&
       !scope_.copies.get_directory().is_draining(writer_witness_)) {
@@ -135,12 +196,15 @@ bool FragmentSupervisor::is_drain_target(const std::vector<proto::Copy>& copies,
 }
 
 // It runs beside the supervision, so that a search that finds nothing delays no failover.
-Future<> FragmentSupervisor::search_drain_target() {
+Future<> FragmentSupervisor::search_move_target() {
+  if (find_replaceable_copy() != nullptr) {
+    co_await scope_.copies.get_peer_monitor().wait_for_replacement_turn();
+  }
   const CopySelection selection = make_selection();
   const std::vector<proto::Copy> copies = co_await select_copies(scope_.copies, selection);
-  has_drain_target_ = is_drain_target(copies, selection);
+  has_move_target_ = is_move_target(copies, selection);
   scope_.metadata.notify_changed();
-  co_await loop_.sleep_for(kDrainSearchInterval);
+  co_await loop_.sleep_for(kMoveSearchInterval);
 }
 
 Future<> FragmentSupervisor::supervise_fragments() {
@@ -151,9 +215,11 @@ Future<> FragmentSupervisor::supervise_fragments() {
   }
   Backoff backoff(kRetryInterval, kMaxRetryInterval);
   while (true) {
-    if (!needs_new_fragment() && !std::exchange(has_drain_target_, false)) {
-      if (!drain_search_.is_pending() && (has_draining_mirror() || needs_other_witness())) {
-        drain_search_ = search_drain_target();
+    if (!needs_new_fragment() && !std::exchange(has_move_target_, false)) {
+      follow_witness();
+      if (!move_search_.is_pending() &&
+          (has_draining_mirror() || needs_other_witness() || find_replaceable_copy() != nullptr)) {
+        move_search_ = search_move_target();
       }
       co_await scope_.metadata.wait_for_change();
       continue;
@@ -169,7 +235,8 @@ Future<> FragmentSupervisor::supervise_fragments() {
 
 void FragmentSupervisor::close_log() {
   if (!std::exchange(is_closing_, true)) {
-    drain_search_ = {};
+    move_search_ = {};
+    witness_addition_ = {};
     task_ = {};
     task_ = seal_last_fragment();
   }
@@ -205,6 +272,14 @@ CopySelection FragmentSupervisor::make_selection() {
     selection.avoided_hosts.erase(scope_.copies.get_local_host());
   }
   selection.suspect_hosts = selection.avoided_hosts;
+  const proto::Fragment* open = find_open_fragment(scope_.metadata.get_record());
+  if (const Peer* slow_copy = find_replaceable_copy(); slow_copy != nullptr && open != nullptr) {
+    selection.avoided_hosts.insert(slow_copy->endpoint.name);
+    selection.preferred_hosts = list_copy_hosts(*open);
+    selection.preferred_hosts.insert(scope_.copies.get_local_host());
+    const std::set<std::string>& faster_hosts = slow_copy->slowness->faster_hosts;
+    selection.preferred_hosts.insert(faster_hosts.begin(), faster_hosts.end());
+  }
   for (const auto& [host, time] : failure_times_) {
     selection.avoided_hosts.insert(host);
   }
@@ -219,7 +294,7 @@ CopySelection FragmentSupervisor::make_selection() {
 Future<Status> FragmentSupervisor::replace_fragment() {
   if (short_fragment_count_ > 1) {
     COUNT_PROBE("host.seal_backed_off");
-    co_await loop_.sleep_until(open_time_ + kRetryInterval * (1U << get_backoff_exponent()));
+    co_await loop_.sleep_until(open_time_ + kRetryInterval * (1U << short_fragment_count_));
   }
   const CopySelection selection = make_selection();
   Future<std::vector<proto::Copy>> selected = select_copies(scope_.copies, selection);
@@ -233,7 +308,7 @@ Future<Status> FragmentSupervisor::replace_fragment() {
     // I12: the last attempt exceeded kMaxFragmentCount, and destage needs the seal.
     copies.clear();
   }
-  if (!needs_new_fragment() && !is_drain_target(copies, selection)) {
+  if (!needs_new_fragment() && !is_move_target(copies, selection)) {
     COUNT_PROBE("host.suspect_copy_recovered");
     co_return Status();
   }
@@ -265,45 +340,40 @@ Future<Status> FragmentSupervisor::replace_fragment() {
                        "end a drain with `twinblk node undrain`");
 }
 
-unsigned FragmentSupervisor::get_backoff_exponent() const {
-  return std::min(short_fragment_count_, kMaxBackoffExponent);
-}
-
-bool FragmentSupervisor::has_committed_record() const {
-  return index_.get_committed_sequence() >= writer_first_sequence_;
-}
-
-bool FragmentSupervisor::is_fragment_young() const {
-  return loop_.get_time() - open_time_ < kShortFragmentLifetime * (1 + get_backoff_exponent()) ||
-         (short_fragment_count_ > kMaxBackoffExponent && !has_committed_record());
-}
-
 void FragmentSupervisor::record_failure(const std::set<std::string>& suspects) {
   const std::string problem = writer_->describe_problem();
   const bool is_drain = problem.empty() && has_draining_mirror();
   if (is_drain) {
     COUNT_PROBE("host.draining_mirror_replaced");
   }
-  const char* other_cause =
-      is_local_retry_due() ? "the local cache device is usable again" : "it needs another witness";
-  const char* planned_cause = is_drain ? "its mirror is draining" : other_cause;
+  std::string cause = problem;
+  if (const Peer* slow_copy = find_replaceable_copy(); slow_copy != nullptr && problem.empty()) {
+    COUNT_PROBE("host.slow_copy_replaced");
+    replaced_slowness_ = slow_copy->slowness;
+    cause = replaced_slowness_->description;
+  } else if (is_drain) {
+    cause = "its mirror is draining";
+  } else if (problem.empty()) {
+    cause = is_local_retry_due() ? "the local cache device is usable again"
+                                 : "it needs another witness";
+  }
   spdlog::warn("volume={}: sealing the open fragment: {}", scope_.metadata.get_record().name(),
-               problem.empty() ? planned_cause : problem);
+               cause);
   COUNT_PROBE("host.live_fragment_sealed");
   const TimePoint now = loop_.get_time();
   for (const std::string& host : suspects) {
     failure_times_.try_emplace(host, now);
   }
-  const bool has_pending_record = writer_->find_oldest_progress().has_value();
-  const bool is_still_slow = has_pending_record && writer_->get_slow_timeout() >
-                                                       compute_backoff_timeout(kMaxBackoffExponent);
-  const bool is_short = is_still_slow || (!problem.empty() && is_fragment_young());
-  unsigned max_count = is_still_slow ? short_fragment_count_ : kMaxBackoffExponent;
+  const auto count_if_repeated = [](bool is_repeated, unsigned& count) {
+    count = is_repeated ? std::min(count + 1, kMaxBackoffExponent) : 0;
+  };
   // Each seal sends the records again, so none commits until the timeout exceeds the latency.
-  if (has_pending_record && !has_committed_record() && writer_->is_only_delayed()) {
-    max_count = kMaxUncommittedBackoffExponent;
-  }
-  short_fragment_count_ = is_short ? std::min(short_fragment_count_ + 1, max_count) : 0;
+  count_if_repeated(writer_->find_oldest_progress() && writer_->is_only_delayed() &&
+                        index_.get_committed_sequence() < writer_first_sequence_,
+                    uncommitted_fragment_count_);
+  count_if_repeated(
+      !problem.empty() && now - open_time_ < kShortFragmentLifetime * (1 + short_fragment_count_),
+      short_fragment_count_);
 }
 
 void FragmentSupervisor::start_writer(const proto::Fragment& fragment) {
@@ -323,14 +393,7 @@ void FragmentSupervisor::start_writer(const proto::Fragment& fragment) {
     local_backoff_end_time_ = open_time_ + local_retry_interval_ + kFailureMemory;
   }
   FragmentWriterOptions options{
-      .get_stall_timeout =
-          [this] {
-            return is_fragment_young() ? compute_backoff_timeout(get_backoff_exponent())
-                                       : kStallTimeout;
-          },
-      .initial_slow_timeout = short_fragment_count_ > kMaxBackoffExponent
-                                  ? compute_backoff_timeout(short_fragment_count_)
-                                  : Duration(),
+      .initial_backoff_exponent = uncommitted_fragment_count_,
       .describe_demand =
           [this, start = index_.get_committed_sequence()](proto::RenewLeaseRequest& request) {
             const Sequence committed = index_.get_committed_sequence();

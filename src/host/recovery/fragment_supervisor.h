@@ -13,7 +13,7 @@
 namespace twinblk {
 
 // Keeps a fragment with two working copies open for an attachment. It seals a fragment whose copy
-// fails or drains, opens the next, and connects its writer to the CommitQueue.
+// fails, is slow or drains, opens the next, and connects its writer to the CommitQueue.
 class FragmentSupervisor {
  public:
   // `on_commit` must pop the CommitQueue's oldest record and add it to `index`. No fragment is
@@ -28,6 +28,8 @@ class FragmentSupervisor {
   const FragmentWriter* get_writer() const { return writer_.get(); }
   // Why writes are delayed; empty if they are not.
   std::string describe_problem() const;
+  // Names a copy that is slow, or was recently replaced for that; empty if there is none.
+  std::string describe_slowness() const;
 
   // For a planned stop: seals the open fragment and opens no other. Repeated calls have no effect.
   void close_log();
@@ -39,19 +41,22 @@ class FragmentSupervisor {
   Future<> seal_last_fragment();
   bool needs_new_fragment() const;
   bool is_local_retry_due() const;
-  // True if `copies` has fewer draining mirrors than the open fragment, and no host that is
-  // avoided.
-  bool is_drain_target(const std::vector<proto::Copy>& copies,
-                       const CopySelection& selection) const;
+  // True if `copies` has no host that is avoided, and improves on the open fragment: it has a
+  // faster copy, fewer draining mirrors or a better witness.
+  bool is_move_target(const std::vector<proto::Copy>& copies, const CopySelection& selection) const;
+  // Null unless a partner is measurably faster than one of the copies.
+  const Peer* find_replaceable_copy() const;
   bool has_draining_mirror() const;
+  // True if the writer has no witness, although some host could be one.
+  bool is_witness_missing() const;
+  bool can_add_witness() const;
+  // True if only a new fragment can get the witness that it needs.
   bool needs_other_witness() const;
-  Future<> search_drain_target();
+  void follow_witness();
+  Future<> add_witness();
+  Future<> search_move_target();
   CopySelection make_selection();
   Future<Status> replace_fragment();
-  unsigned get_backoff_exponent() const;
-  // These describe the latest writer's fragment. A young one has the backoff's stall timeout.
-  bool has_committed_record() const;
-  bool is_fragment_young() const;
   void record_failure(const std::set<std::string>& suspects);
   void start_writer(const proto::Fragment& fragment);
   void stop_writer();
@@ -65,6 +70,9 @@ class FragmentSupervisor {
   std::map<std::string, TimePoint> failure_times_;
   // Consecutive fragments that failed soon after they were opened.
   unsigned short_fragment_count_ = 0;
+  // Consecutive fragments that committed nothing, although no copy had an error.
+  unsigned uncommitted_fragment_count_ = 0;
+  std::optional<Slowness> replaced_slowness_;
   std::string writer_witness_;  // A manager may have removed it from the record since.
   Epoch writer_epoch_{};
   Sequence writer_first_sequence_{};
@@ -73,11 +81,12 @@ class FragmentSupervisor {
   Duration local_retry_interval_{};
   // A fragment that opens without a local copy before this time doubles local_retry_interval_.
   TimePoint local_backoff_end_time_;
-  bool has_drain_target_ = false;
+  bool has_move_target_ = false;
   bool is_closing_ = false;
   Status status_;
   std::unique_ptr<FragmentWriter> writer_;
-  Future<> drain_search_;
+  Future<> move_search_;
+  Future<> witness_addition_;
   Future<> task_;
 };
 

@@ -383,6 +383,9 @@ std::string LeaseSession::describe_problem() const {
 void LeaseSession::fill_report(proto::VolumeReport& report) const {
   report.set_is_serving(is_serving());
   report.set_problem(describe_problem());
+  if (supervisor_ && report.guest_problem().empty()) {
+    report.set_guest_problem(supervisor_->describe_slowness());
+  }
   report.set_dirty_budget_bytes(get_usage().value_or(DirtyUsage()).budget_bytes);
   if (destager_ && destager_->is_backend_full()) {
     report.add_throttle_reasons("backend_full");

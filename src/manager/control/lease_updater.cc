@@ -187,6 +187,16 @@ Future<bool> check_holder_silence(ManagerContext& context, Endpoint holder) {
   co_return !ping.is_ok();
 }
 
+void clear_draining_witness(const MetadataCache& cache,
+                            google::protobuf::RepeatedPtrField<proto::Copy>& copies) {
+  for (proto::Copy& copy : copies) {
+    if (const proto::NodeRecord* witness = cache.find_node(copy.witness_host());
+        witness != nullptr && witness->is_draining()) {
+      copy.clear_witness_host();
+    }
+  }
+}
+
 CommitPriority get_priority(const proto::UpdateLeaseRequest& request) {
   const bool is_urgent = request.has_acquire() || request.has_reconfigure() ||
                          request.migration_step().phase() == proto::Migration::MOVED;
@@ -253,12 +263,10 @@ Future<Result<proto::VolumeView>> update_lease(ManagerContext& context,
                                                proto::UpdateLeaseRequest request) {
   CO_RETURN_IF_ERROR(list_request_hosts(request));
   // The caller may not know of the drain yet, which has perhaps returned already.
-  for (int index = 0; index < request.reconfigure().copies_size(); ++index) {
-    proto::Copy& copy = *request.mutable_reconfigure()->mutable_copies(index);
-    if (const proto::NodeRecord* witness = context.cache.find_node(copy.witness_host());
-        witness != nullptr && witness->is_draining()) {
-      copy.clear_witness_host();
-    }
+  if (request.has_reconfigure()) {
+    clear_draining_witness(context.cache, *request.mutable_reconfigure()->mutable_copies());
+  } else if (request.has_replace_copies()) {
+    clear_draining_witness(context.cache, *request.mutable_replace_copies()->mutable_copies());
   }
   // An update on a rolled-back etcd would make the restore refuse the volume.
   const Status term_status = co_await context.replicas.check_recent_term();

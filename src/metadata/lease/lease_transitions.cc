@@ -286,6 +286,24 @@ void record_observed_end(proto::VolumeRecord& record, const Request::SetObserved
   }
 }
 
+// I9. The copies of an open fragment can only gain a witness, which adds evidence and removes none.
+Status add_witness(const proto::VolumeRecord& record, proto::Fragment& open, const Copies& copies) {
+  const auto is_same = [](const proto::Copy& first, const proto::Copy& second) {
+    return first.host() == second.host() && first.incarnation() == second.incarnation();
+  };
+  const proto::Copy& requested = *copies.rbegin();
+  proto::Copy& copy = *open.mutable_copies()->rbegin();
+  if (!std::ranges::equal(copies, open.copies(), is_same) || !copy.witness_host().empty() ||
+      requested.witness_host().empty() || has_copy_on_host(open, requested.witness_host())) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "volume={}: fragment_epoch={} is open, so it can only gain a missing witness",
+                      record.name(), open.epoch());
+  }
+  copy.set_witness_host(requested.witness_host());
+  copy.set_witness_device_generation(requested.witness_device_generation());
+  return {};
+}
+
 // I9.
 Status replace_copies(proto::VolumeRecord& record, const Request::ReplaceCopies& transition,
                       const RackLookup& find_rack) {
@@ -298,8 +316,7 @@ Status replace_copies(proto::VolumeRecord& record, const Request::ReplaceCopies&
     return {};
   }
   if (!fragment->is_sealed()) {
-    return make_error(ErrorCode::kFailedPrecondition, "volume={}: fragment_epoch={} is open",
-                      record.name(), fragment->epoch());
+    return add_witness(record, *fragment, transition.copies());
   }
   *fragment->mutable_copies() = transition.copies();
   set_empty_tail(*fragment);
