@@ -17,7 +17,7 @@ constexpr std::uint32_t kStreamingScore = 16;
 struct CopyClient::Query {
   Message<proto::InspectCopyRequest> request;
   CopyReports reports;
-  std::size_t pending_count = 0;
+  std::set<std::string> pending_hosts;
   Condition changed;
 };
 
@@ -55,29 +55,47 @@ Future<CopyReports> CopyClient::inspect_copies(std::set<std::string> hosts, Pred
   return query_hosts(lease_epoch_, std::move(hosts), std::move(is_sufficient), grace_period);
 }
 
+Future<CopyReports> CopyClient::inspect_live_copies(std::set<std::string> hosts,
+                                                    Predicate is_sufficient,
+                                                    Duration grace_period) const {
+  return query_hosts(lease_epoch_, std::move(hosts), std::move(is_sufficient), grace_period,
+                     /*waits_for_live_hosts=*/true);
+}
+
 Future<CopyReports> CopyClient::probe_hosts(std::set<std::string> hosts, Predicate is_sufficient,
                                             Duration grace_period) const {
   return query_hosts(Epoch{0}, std::move(hosts), std::move(is_sufficient), grace_period);
 }
 
 Future<CopyReports> CopyClient::query_hosts(Epoch fence_epoch, std::set<std::string> hosts,
-                                            Predicate is_sufficient, Duration grace_period) const {
+                                            Predicate is_sufficient, Duration grace_period,
+                                            bool waits_for_live_hosts) const {
   Query query;
   query.request.body.set_volume_id(to_integer(volume_id_));
   query.request.body.set_lease_epoch(to_integer(fence_epoch));
   query.request.body.set_shard_key(shard_key_);
-  query.pending_count = hosts.size();
+  query.pending_hosts = hosts;
   TaskSet calls;
   for (const std::string& host : hosts) {
     calls.add_task(query_host(host, query));
   }
-  while (query.pending_count > 0 && !is_sufficient(query.reports)) {
+  while (!query.pending_hosts.empty() && !is_sufficient(query.reports)) {
     co_await query.changed.wait();
   }
   Future<> grace_timer = get_loop().sleep_for(grace_period);
-  while (query.pending_count > 0 && !grace_timer.is_ready()) {
+  while (!query.pending_hosts.empty() && !grace_timer.is_ready()) {
     Future<> changed = query.changed.wait();
     co_await wait_for_any(changed, grace_timer);
+  }
+  for (const std::string& host : hosts) {
+    while (waits_for_live_hosts && query.pending_hosts.contains(host)) {
+      Future<> silence = get_peer_monitor().wait_until_silent(get_peer(host), shard_key_);
+      Future<> changed = query.changed.wait();
+      co_await wait_for_any(changed, silence);
+      if (silence.is_ready()) {
+        break;
+      }
+    }
   }
   co_return std::move(query.reports);
 }
@@ -88,7 +106,7 @@ Future<> CopyClient::query_host(std::string host, Query& query) const {
     get_peer(host).state.record_response(get_loop().get_time());
     query.reports[host] = {std::move(response->body), get_loop().get_time()};
   }
-  --query.pending_count;
+  query.pending_hosts.erase(host);
   query.changed.notify_all();
 }
 

@@ -89,7 +89,10 @@ class CopyClient {
   // `is_sufficient` holds, it waits only `grace_period` for the rest.
   Future<CopyReports> inspect_copies(std::set<std::string> hosts, Predicate is_sufficient,
                                      Duration grace_period) const;
-  // The same without a fence; the reports list no records.
+  // The same, but after `grace_period` it still waits for the hosts that are not silent.
+  Future<CopyReports> inspect_live_copies(std::set<std::string> hosts, Predicate is_sufficient,
+                                          Duration grace_period) const;
+  // As inspect_copies(), without a fence; the reports list no records.
   Future<CopyReports> probe_hosts(std::set<std::string> hosts, Predicate is_sufficient,
                                   Duration grace_period) const;
 
@@ -102,7 +105,8 @@ class CopyClient {
 
   Result<Endpoint> find_endpoint(const std::string& host) const;
   Future<CopyReports> query_hosts(Epoch fence_epoch, std::set<std::string> hosts,
-                                  Predicate is_sufficient, Duration grace_period) const;
+                                  Predicate is_sufficient, Duration grace_period,
+                                  bool waits_for_live_hosts = false) const;
   Future<> query_host(std::string host, Query& query) const;
 
   CopyTransport& transport_;

@@ -23,6 +23,7 @@ constexpr Duration kMaxQueueDuration = std::chrono::seconds(10);
 constexpr int kStallLatencyFactor = 4;
 constexpr Duration kMaxDeviceQueueTimeout = std::chrono::seconds(2);
 constexpr Duration kMaxSlowDeviceTimeout = milliseconds(18'000);
+constexpr Duration kMaxLinkQueueTimeout = milliseconds(3500);
 // For two devices that complete nothing, or a copy that answers heartbeats but receives no record.
 constexpr Duration kUnexplainedStallTimeout = std::chrono::seconds(1);
 // A renewal that is this late starts heartbeats.
@@ -198,13 +199,14 @@ Future<> FragmentWriter::renew_lease_periodically(std::size_t copy_index) {
       co_await wait_for_any(call, timer);
     }
     if (!call.is_ready()) {
-      state.renewal_start_time = send_time;
+      state.renewal_start_time = state.renewal_start_time.value_or(send_time);
       wait_started_.notify_all();
     }
     const auto response = co_await call;
     // A timeout is no verdict: the heartbeats decide whether the copy is silent.
     if (response.get_status().get_code() != ErrorCode::kTimeout) {
       state.renewal_start_time.reset();
+      state.renewal_stall.reset_duration(send_time);
       state.renewal_status = response.get_status();
     }
     if (response.is_ok()) {
@@ -248,6 +250,9 @@ Future<> FragmentWriter::watch_copies() {
 void FragmentWriter::watch_copy(std::size_t copy_index) {
   CopyState& state = copies_[copy_index];
   TimePoint start_time = state.renewal_start_time.value_or(TimePoint::max());
+  if (state.renewal_start_time) {
+    state.renewal_stall.record_observation(start_time, loop_.get_time());
+  }
   if (lacks_oldest_record(copy_index)) {
     start_time = std::min(start_time, pending_.front().send_time);
     const TimePoint progress_time = get_progress_time(copy_index);
@@ -276,16 +281,25 @@ Duration FragmentWriter::get_unexplained_stall_timeout() const {
   return kUnexplainedStallTimeout * (1U << (has_committed ? 0 : options_.initial_backoff_exponent));
 }
 
+// It allows for two retransmission timeouts of TCP, and for the queues that records have met.
+Duration FragmentWriter::compute_path_timeout(const PeerState& peer, TimePoint now) const {
+  return std::max({get_unexplained_stall_timeout(), peer.get_silence_timeout(now),
+                   std::min(kStallLatencyFactor * peer.get_peak_acknowledgement_gap(now),
+                            kMaxLinkQueueTimeout)});
+}
+
 Duration FragmentWriter::compute_device_timeout(std::size_t copy_index, TimePoint now) const {
   const PeerState& peer = copies_[copy_index].peer.state;
   const PeerState& other = copies_[1 - copy_index].peer.state;
   // If neither device makes progress, the cause is probably shared, and another would stall too.
   const bool is_shared = lacks_oldest_record(1 - copy_index) &&
                          2 * other.get_device_stall() >= peer.get_device_stall();
+  const Duration queue_timeout =
+      std::min(kStallLatencyFactor * peer.get_peak_device_latency(now), kMaxDeviceQueueTimeout);
+  const bool has_queue = now < peer.get_backlog_time() + kBacklogMemory + queue_timeout;
   return std::max(
-      {peer.get_silence_timeout(now),
-       std::min(kStallLatencyFactor * peer.get_peak_append_latency(now), kMaxDeviceQueueTimeout),
-       std::min(kStallLatencyFactor * other.get_peak_append_latency(now), kMaxSlowDeviceTimeout),
+      {peer.get_silence_timeout(now), has_queue ? queue_timeout : Duration(),
+       std::min(kStallLatencyFactor * other.get_peak_device_latency(now), kMaxSlowDeviceTimeout),
        is_shared ? get_unexplained_stall_timeout() : Duration()});
 }
 
@@ -294,16 +308,15 @@ Status FragmentWriter::get_progress_status(std::size_t copy_index, TimePoint now
   const PeerState& peer = state.peer.state;
   const Duration device_timeout = compute_device_timeout(copy_index, now);
   const Duration record_stall = state.record_stall.get_duration();
-  if (std::min(peer.get_device_stall(), record_stall) >= device_timeout) {
+  // Heartbeats begin up to two polls after the record.
+  if (std::min(peer.get_device_stall() + 2 * kPeerPollInterval, record_stall) >= device_timeout) {
     COUNT_PROBE("mirror.stalled_device_detected");
     return make_error(ErrorCode::kTimeout,
                       "its cache device has completed no record within timeout_ms={}",
                       device_timeout / milliseconds(1));
   }
-  // It allows for two retransmission timeouts of TCP, and for the queues that records have met.
-  const Duration path_timeout = std::max(
-      {get_unexplained_stall_timeout(), device_timeout + 2 * kPeerPollInterval,
-       std::min(kStallLatencyFactor * peer.get_peak_append_latency(now), kMaxQueueDuration)});
+  const Duration path_timeout =
+      std::max(compute_path_timeout(peer, now), device_timeout + 2 * kPeerPollInterval);
   // The silence rule decides about a copy that does not answer.
   if (record_stall >= path_timeout && !peer.is_overdue(now)) {
     COUNT_PROBE("mirror.blocked_path_detected");
@@ -350,14 +363,21 @@ Status FragmentWriter::get_copy_status(std::size_t copy_index) const {
   RETURN_IF_ERROR(state.append_status);
   const PeerState& peer = state.peer.state;
   const bool lacks_record = lacks_oldest_record(copy_index);
-  if (!lacks_record && (!state.renewal_start_time || peer.get_silence() < kIdleSilenceTimeout)) {
+  if (!lacks_record && !state.renewal_start_time) {
     return {};
   }
   const TimePoint now = loop_.get_time();
-  if (peer.is_silent(now)) {
+  if (peer.is_silent(now) && (lacks_record || peer.get_silence() >= kIdleSilenceTimeout)) {
     COUNT_PROBE("mirror.silent_copy_detected");
     return make_error(ErrorCode::kTimeout, "it has answered no heartbeat within timeout_ms={}",
                       peer.get_silence_timeout(now) / milliseconds(1));
+  }
+  if (const Duration timeout = compute_path_timeout(peer, now);
+      state.renewal_stall.get_duration() >= timeout && !peer.is_overdue(now)) {
+    COUNT_PROBE("mirror.blocked_path_detected");
+    return make_error(ErrorCode::kTimeout,
+                      "it answers other requests, but no lease renewal within timeout_ms={}",
+                      timeout / milliseconds(1));
   }
   return lacks_record ? get_progress_status(copy_index, now) : Status();
 }

@@ -91,6 +91,7 @@ class FragmentWriter {
     Status renewal_status;
     // Set while a renewal is late.
     std::optional<TimePoint> renewal_start_time;
+    ObservedDuration renewal_stall;
     // For how long the oldest record has waited for this copy without any progress there.
     ObservedDuration record_stall;
     TimePoint progress_time;  // At the latest poll.
@@ -143,9 +144,10 @@ class FragmentWriter {
   bool lacks_oldest_record(std::size_t copy_index) const {
     return !pending_.empty() && !pending_.front().appends[copy_index].sync_time;
   }
+  Duration get_unexplained_stall_timeout() const;
+  Duration compute_path_timeout(const PeerState& peer, TimePoint now) const;
   // These require that the copy lacks the oldest record.
   TimePoint get_progress_time(std::size_t copy_index) const;
-  Duration get_unexplained_stall_timeout() const;
   Duration compute_device_timeout(std::size_t copy_index, TimePoint now) const;
   Status get_progress_status(std::size_t copy_index, TimePoint now) const;
   Status get_copy_status(std::size_t copy_index) const;

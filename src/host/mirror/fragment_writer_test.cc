@@ -1,6 +1,6 @@
 #include "host/mirror/fragment_writer.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "base/probe.h"
 #include "support/simulator/simulated_device.h"
@@ -55,9 +55,10 @@ class FragmentWriterTest : public testing::Test {
     host.set_name("mirror");
     host.add_shards()->set_address("mirror:1");
     directory_.update_host(host);
-    mirror_.service.register_methods(server_);
     server_.start(*mirror_.network.listen("mirror:1"));
   }
+
+  void SetUp() override { mirror_.service.register_methods(server_); }
 
   void open_fragment(Epoch epoch) {
     proto::Fragment fragment;
@@ -135,6 +136,49 @@ TEST_F(FragmentWriterTest, TicketOfAnEarlierFragmentIsIgnored) {
   open_fragment(kNextEpoch);
   ASSERT_EQ(stage_data(second_data_).route.stage_id, old_ticket.route.stage_id);
   expect_commit(kNextEpoch, first_data_, old_ticket);
+}
+
+// The mirror answers heartbeats, but no append.
+class BlockedPathTest : public FragmentWriterTest {
+ protected:
+  void SetUp() override {
+    server_.add_method({kAppendMethodName, {"host"}, [](RpcServer::IncomingCall /*call*/) {}});
+    server_.register_method<proto::HeartbeatRequest, proto::HeartbeatResponse>(
+        {"host"}, [this](const PeerIdentity& /*peer*/, const auto& /*request*/) {
+          ++heartbeat_count_;
+          return CopyService::Reply<proto::HeartbeatResponse>::make_ready(
+              Message<proto::HeartbeatResponse>{.body = mirror_.service.create_heartbeat()});
+        });
+    server_.register_method<proto::RenewLeaseRequest, proto::RenewLeaseResponse>(
+        {"host"}, [this](const PeerIdentity& /*peer*/, auto request) {
+          return answers_renewals_ ? mirror_.service.handle_request(std::move(request))
+                                   : CopyService::Reply<proto::RenewLeaseResponse>();
+        });
+    open_fragment(kEpoch);
+  }
+
+  bool answers_renewals_ = true;
+  int heartbeat_count_ = 0;
+};
+
+TEST_F(BlockedPathTest, MirrorThatReceivesNoRecordIsSuspectAfterOneSecond) {
+  writer_->append_record(kLargeHeader, first_data_, {}, loop_.get_time());
+  simulator_.run_for(900ms);
+  EXPECT_FALSE(was_suspect_);
+  simulator_.run_for(150ms);
+  EXPECT_TRUE(was_suspect_);
+  EXPECT_THAT(writer_->describe_problem(),
+              testing::HasSubstr("mirror is failing: it answers heartbeats"));
+}
+
+TEST_F(BlockedPathTest, HeartbeatsRenewNoLease) {
+  ASSERT_TRUE(writer_->has_valid_lease());
+  answers_renewals_ = false;
+  simulator_.run_for(kLeasePeriod);
+  EXPECT_GT(heartbeat_count_, 20);
+  EXPECT_FALSE(writer_->has_valid_lease());
+  simulator_.run_for(500ms);
+  EXPECT_THAT(writer_->describe_problem(), testing::HasSubstr("no lease renewal"));
 }
 
 }  // namespace

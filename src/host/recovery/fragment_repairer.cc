@@ -109,8 +109,8 @@ Future<bool> FragmentRepairer::run_round() {
   CopyClient::Predicate is_sufficient = [&](const CopyReports& reports) {
     return validate_available(record, committed, reports).is_ok();
   };
-  const CopyReports reports = co_await scope_.copies.inspect_copies(hosts, std::move(is_sufficient),
-                                                                    kInspectionGracePeriod);
+  const CopyReports reports = co_await scope_.copies.inspect_live_copies(
+      hosts, std::move(is_sufficient), kInspectionGracePeriod);
   scope_.log_reader.record_silent_hosts(hosts, reports);
   co_await record_planned_stops(hosts, reports);
   if (find_highest_trim_sequence(record, reports) > index_.get_destaged_sequence()) {

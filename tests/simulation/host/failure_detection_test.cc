@@ -90,15 +90,42 @@ TEST_F(FailureDetectionTest, OwnerPauseSealsNothing) {
   EXPECT_EQ(count_seals(), 0U);
 }
 
-TEST_F(FailureDetectionTest, OverloadedCpuSealsNothing) {
+TEST_F(FailureDetectionTest, OverloadedCpusOfAllHostsSealNothing) {
   start_writers(12, make_writer(32, 2));
+  for (SimulatedNode* host : cluster->list_nodes(NodeType::kHost)) {
+    cluster->get_process(*host).set_cpu_model({.event_time = 1ms});
+  }
+  set_think_time(100ms);
+  simulator->run_for(10s);
+  EXPECT_EQ(count_seals(), 0U);
+  EXPECT_GT(get_max_write_latency(), 300ms);
+  for (SimulatedNode* host : cluster->list_nodes(NodeType::kHost)) {
+    cluster->get_process(*host).set_cpu_model({});
+  }
+  set_think_time(2s);
+}
+
+// The host is slow, but never taken for failed, and its own volumes keep their mirrors.
+TEST_F(FailureDetectionTest, OverloadedCpuOfOneHostOnlyMovesEachOfItsMirroredCopiesOnce) {
+  start_writers(12, make_writer(32, 2));
+  const auto count_mirrored_copies = [this] {
+    return std::ranges::count_if(scenario->get_volumes(), [this](const auto& workload) {
+      return simulator->run_until_ready(workload->show_volume(10s))->mirror_host() == mirror->name;
+    });
+  };
+  const auto copy_count = static_cast<std::uint64_t>(count_mirrored_copies());
+  const std::uint64_t initial_move_count = get_probe_counter("host.slow_copy_replaced");
   cluster->get_process(*mirror).set_cpu_model({.event_time = 1ms});
   set_think_time(100ms);
-  simulator->run_for(5s);
+  simulator->run_for(3s);
   EXPECT_EQ(count_seals(), 0U);
+  simulator->run_for(7s);
+  EXPECT_EQ(count_seals(), copy_count);
+  EXPECT_EQ(get_probe_counter("host.slow_copy_replaced"), initial_move_count + copy_count);
   EXPECT_GT(get_max_write_latency(), 300ms);
   cluster->get_process(*mirror).set_cpu_model({});
   set_think_time(2s);
+  EXPECT_EQ(count_mirrored_copies(), 0);
 }
 
 TEST_F(FailureDetectionTest, OverloadedCacheDeviceSealsNothing) {

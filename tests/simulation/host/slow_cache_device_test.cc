@@ -152,8 +152,7 @@ TEST_F(StallAfterSlowPeriodTest, SilentMirrorOfAYoungFragmentIsReplacedWithin250
   set_all_latencies(100us);
   write_serially(1s);
   isolate_mirror();
-  expect_at_most("replacement_ms", measure_replacement_ms(), 250,
-                 ExpectedFailure{.regression_limit = 1500});
+  EXPECT_LT(measure_replacement_ms(), 250);
 }
 
 TEST_F(StallAfterSlowPeriodTest, HungDeviceAmongSlowOnesIsReplacedWithin4Seconds) {
@@ -162,16 +161,15 @@ TEST_F(StallAfterSlowPeriodTest, HungDeviceAmongSlowOnesIsReplacedWithin4Seconds
                  ExpectedFailure{.regression_limit = 20'000});
 }
 
-// With 2 MiB in flight, it behaves like a saturated device of 40 MB/s, which must be kept.
+// With 2 MiB in flight, it behaves like a saturated device of 40 MB/s, so its comparison takes 3 s.
 TEST_F(SlowCacheDeviceTest, BusyMirrorWithConstantHighLatencyIsReplaced) {
   start_with_large_cache();
   ASSERT_NE(write_until_seal(20ms), std::nullopt);
   SimulatedDeviceOptions& device = mirror->devices.front()->get_options();
   device.min_latency = 50ms;
   device.max_latency = 50ms;
-  const std::optional<double> iops = write_until_seal(5s);
-  expect_at_most("write_latency_ms_with_kept_mirror", iops ? 32'000 / *iops : 0, 25,
-                 ExpectedFailure{.regression_limit = 80});
+  ASSERT_EQ(write_until_seal(5s), std::nullopt);
+  EXPECT_NE(&find_current_mirror(), mirror);
 }
 
 TEST_F(SlowCacheDeviceTest, HungReadOfTheReadCacheDegradesTheHealth) {

@@ -23,7 +23,6 @@ constexpr int kLateDurationDivisor = 3;
 constexpr Duration kSlowDeviceLatency = 25ms;
 // A backlogged log has up to 4 MiB in flight, so this is the latency of a device of 56 MB/s.
 constexpr Duration kSlowBackloggedLatency = 75ms;
-constexpr Duration kBacklogMemory = 500ms;
 constexpr std::uint32_t kMinOvertakenWriteCount = 3;
 constexpr int kFasterFactor = 4;
 constexpr int kConclusiveFactor = 16;

@@ -41,7 +41,7 @@ void PeerState::record_load(const proto::CopyLoad& load, TimePoint now) {
   // An idle device repeats its last latency, which is no new sample.
   if (const Duration latency = load.write_latency_us() * 1us;
       std::exchange(write_latency_, latency) != latency) {
-    append_latency_.record_sample(latency, now);
+    device_latency_.record_sample(latency - scheduling_delay_, now);
   }
   if (load.has_backlog_age_us()) {
     backlog_time_ = now - load.backlog_age_us() * 1us;
@@ -56,7 +56,7 @@ void PeerState::record_heartbeat(const proto::HeartbeatResponse& heartbeat, Time
     device_stall_.record_observation(TimePoint::min(), now);
     return;
   }
-  device_stall_.reset_duration(now);
+  end_device_stall(now);
   stalled_append_count_ = heartbeat.has_pending_appends()
                               ? std::optional(heartbeat.completed_append_count())
                               : std::nullopt;

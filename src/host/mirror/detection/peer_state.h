@@ -11,6 +11,9 @@
 
 namespace twinblk {
 
+// For how long a report of a backlog explains the latency of a device.
+inline constexpr Duration kBacklogMemory = std::chrono::milliseconds(500);
+
 // How long a condition has lasted while this shard was running. A gap between two observations
 // counts as little more than kPeerPollInterval, so the observer's own pause is no evidence.
 class ObservedDuration {
@@ -45,9 +48,11 @@ class PeerState {
   void record_round_trip(TimePoint send_time, TimePoint now);
   void record_acknowledgement(TimePoint send_time, TimePoint now) {
     record_response(now);
-    device_stall_.reset_duration(now);
+    end_device_stall(now);
+    if (send_time >= recovery_time_) {
+      acknowledgement_gap_.record_sample(now - std::max(send_time, acknowledgement_time_), now);
+    }
     acknowledgement_time_ = now;
-    append_latency_.record_sample(now - send_time, now);
   }
   void record_load(const proto::CopyLoad& load, TimePoint now);
   void record_heartbeat(const proto::HeartbeatResponse& heartbeat, TimePoint now);
@@ -66,8 +71,12 @@ class PeerState {
   bool is_silent(TimePoint now) const;
   // For how long heartbeats have shown pending records and no completion.
   Duration get_device_stall() const { return device_stall_.get_duration(); }
-  // The longest time that a record or a write of the device took in the last 5 to 10 s.
-  Duration get_peak_append_latency(TimePoint now) const { return append_latency_.get_peak(now); }
+  // These two are the maxima of the last 5 to 10 s. The second is of the waits for the next
+  // acknowledgement, which include the link's queue.
+  Duration get_peak_device_latency(TimePoint now) const { return device_latency_.get_peak(now); }
+  Duration get_peak_acknowledgement_gap(TimePoint now) const {
+    return acknowledgement_gap_.get_peak(now);
+  }
   TimePoint get_response_time() const { return response_time_; }
   TimePoint get_acknowledgement_time() const { return acknowledgement_time_; }
   // When the device was last seen to work on a queue, which may be of other hosts' records.
@@ -105,13 +114,19 @@ class PeerState {
   static constexpr std::uint64_t kMinLaggingRecordCount = 6;
   static constexpr int kTimelyWaitDivisor = 4;
 
+  void end_device_stall(TimePoint now) {
+    device_latency_.record_sample(device_stall_.get_duration(), now);
+    device_stall_.reset_duration(now);
+  }
+
   ObservedDuration silence_;
   bool is_silence_confirmed_ = false;
   TimePoint response_time_ = TimePoint::min();
   TimePoint recovery_time_ = TimePoint::min();  // The end of the latest confirmed silence.
   TimePoint acknowledgement_time_ = TimePoint::min();
   RecentPeak round_trip_{std::chrono::seconds(1)};
-  RecentPeak append_latency_{std::chrono::seconds(5)};
+  RecentPeak device_latency_{std::chrono::seconds(5)};
+  RecentPeak acknowledgement_gap_{std::chrono::seconds(5)};
   ObservedDuration device_stall_;
   // Of the latest heartbeat, if that showed pending records.
   std::optional<std::uint64_t> stalled_append_count_;
