@@ -23,6 +23,11 @@ constexpr std::uint32_t kMaxTakeoverExponent = 8;
 constexpr std::uint32_t kMaxRefusalExponent = 3;
 // A holder that has restarted gets this long to take its lease again while it answers pings.
 constexpr Duration kMaxReacquisitionTime = seconds(60);
+// Heartbeats begin this long before a takeover. Each answer defers it, but only up to a limit,
+// since a holder that runs may be unable to use its lease.
+constexpr Duration kHolderProbeDuration = milliseconds(250);
+constexpr Duration kHolderAnswerLifetime = milliseconds(500);
+constexpr Duration kMaxTakeoverDeferral = seconds(3);
 constexpr Duration kHolderPingTimeout = milliseconds(300);
 constexpr Duration kMinRetryInterval = milliseconds(20);
 constexpr Duration kMaxRetryInterval = milliseconds(500);
@@ -268,11 +273,27 @@ TimePoint VolumeController::find_acquisition_time() {
       takeover_refusal_time_ +
       kMaxRetryInterval * (1U << std::min(takeover_refusal_count_, kMaxRefusalExponent));
   const Duration silence_timeout = kHolderSilenceTimeout * (1U << exponent);
-  const TimePoint silence_time = std::max(contact_time + silence_timeout,
-                                          takeover_refusal_count_ > 0 ? retry_time : TimePoint());
+  TimePoint silence_time = contact_time + silence_timeout;
+  if (const Peer* holder = find_running_holder()) {
+    const Duration lifetime =
+        std::max(kHolderAnswerLifetime, holder->state.get_silence_timeout(now));
+    silence_time = std::clamp(holder->state.get_response_time() + lifetime, silence_time,
+                              silence_time + kMaxTakeoverDeferral);
+  }
+  silence_time = std::max(silence_time, takeover_refusal_count_ > 0 ? retry_time : TimePoint());
   return outdated_fragment_time_ == TimePoint::max()
              ? silence_time
              : std::min(silence_time, outdated_fragment_time_ + silence_timeout);
+}
+
+Peer* VolumeController::find_running_holder() const {
+  const proto::VolumeRecord& record = metadata_.get_record();
+  const proto::NodeRecord* node = context_.transport.directory.find_host(record.lease().host());
+  if (node == nullptr || node->name() == context_.identity.host() ||
+      node->incarnation() != record.lease().incarnation()) {
+    return nullptr;
+  }
+  return &context_.transport.peer_monitor->get_peer(node->name(), record.shard_key());
 }
 
 Future<> VolumeController::acquire_lease_when_due() {
@@ -283,7 +304,15 @@ Future<> VolumeController::acquire_lease_when_due() {
     const TimePoint now = loop.get_time();
     if (due_time == TimePoint::max()) {
       co_await metadata_.wait_for_change();
+    } else if (due_time > now + kHolderProbeDuration) {
+      co_await wait_at_most(loop, due_time - kHolderProbeDuration - now,
+                            metadata_.wait_for_change());
     } else if (due_time > now) {
+      Peer* holder = find_running_holder();
+      const Future<> heartbeats = holder != nullptr
+                                      ? context_.transport.peer_monitor->wait_until_silent(
+                                            *holder, metadata_.get_record().shard_key())
+                                      : Future<>();
       co_await wait_at_most(loop, due_time - now, metadata_.wait_for_change());
     } else {
       const bool is_deferred = co_await is_holder_reacquiring();
@@ -437,7 +466,9 @@ proto::VolumeReport VolumeController::create_report() const {
     report.set_vhost_user_socket_path(context_.export_factory.get_vhost_user_socket_path(name));
   }
   if (export_.is_ok() && *export_ != nullptr) {
-    report.set_guest_problem((*export_)->describe_guest_problem());
+    if (std::string problem = (*export_)->describe_guest_problem(); !problem.empty()) {
+      report.set_guest_problem(std::move(problem));
+    }
     report.set_has_vhost_user_guest((*export_)->has_dependent_guest());
     report.set_is_unused(!report.has_vhost_user_guest() && !(*export_)->has_connections());
   }

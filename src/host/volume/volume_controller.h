@@ -75,6 +75,8 @@ class VolumeController {
   void update_export();
   Future<> acquire_lease_when_due();
   TimePoint find_acquisition_time();
+  // Null unless the lease belongs to the registered process of another host.
+  Peer* find_running_holder() const;
   Future<bool> is_holder_reacquiring();
   Future<Status> acquire_lease();
 

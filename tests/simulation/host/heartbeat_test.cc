@@ -252,6 +252,28 @@ TEST_F(HeartbeatTest, MissingWitnessIsAddedWithoutASealAndLearnsTheLastCommit) {
   EXPECT_EQ(report->body.fragments(0).committed_sequence(), before.first_sequence());
 }
 
+// The manager's ping of the holder fails, so only the mirror's heartbeats show that it runs. Its
+// own connections to the mirror fail, so no renewal arrives.
+TEST_F(HeartbeatTest, HolderThatAnswersHeartbeatsKeepsItsLeaseForThreeMoreSeconds) {
+  start_hosts(2, 2);
+  for (const SimulatedNode* manager : cluster->list_nodes(NodeType::kManager)) {
+    cluster->get_fabric().set_partitioned(owner->name, manager->name, true);
+  }
+  cluster->get_fabric().set_refusing_connections(mirror->name, true);
+  cluster->get_fabric().reset_connections(owner->name, mirror->name);
+  simulator->run_for(4s);
+  EXPECT_EQ(count_events("host.lease_taken_over"), 0U);
+  simulator->run_for(1500ms);
+  EXPECT_EQ(count_events("host.lease_taken_over"), 1U);
+}
+
+TEST_F(HeartbeatTest, SilentHolderLosesItsLeaseWithinTwoSeconds) {
+  start_hosts(3, 3);
+  cluster->crash_node(*owner, CrashMode::kPowerLoss);
+  simulator->run_for(1900ms);
+  EXPECT_EQ(read_record().lease().host(), mirror->name);
+}
+
 // A ping reports no device.
 TEST_F(HeartbeatTest, HungDeviceIsReplacedWithoutHeartbeatsBeforeTheUpgradeIsFinalized) {
   options.is_finalized = false;
