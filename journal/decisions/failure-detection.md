@@ -1,5 +1,7 @@
 # Telling a failed copy from a busy one
 
+The rules under "Seals under overload" were replaced; see [heartbeats.md](heartbeats.md).
+
 ## Problem
 
 - A killed mirror stalled its volumes for 191 to 195 ms at full load, against a target of 50.

@@ -104,7 +104,7 @@ class MirrorRun {
   }
 
   Status run_step(std::uint8_t step) {
-    switch (step % 12) {
+    switch (step % 13) {
       case 0:
         return append_record("sequence: 1 block_count: 2", 2);
       case 1:
@@ -117,6 +117,9 @@ class MirrorRun {
         return append_record("sequence: 4 block_count: 5", 0, 1);
       case 11:
         return append_modified_frame();
+      case 12:
+        return link_->send_request<proto::HeartbeatResponse>(
+            script_.read_message<proto::HeartbeatRequest>(""), Buffer::allocate_zeroed(kBlockSize));
       case 3:
         return send_request<proto::RenewLeaseRequest>("epoch: 2 incarnation: 1 paid_iops: 100");
       case 4:
@@ -147,11 +150,11 @@ class MirrorRun {
 }  // namespace
 
 FuzzTarget create_mirror_target() {
-  return {
-      .name = "mirror",
-      .run_input = [](std::string_view input) { return MirrorRun(input).run_steps(); },
-      .seed_inputs = {MessageScript::encode_steps({0, 1, 2, 9, 10, 11, 3, 4, 5, 6, 7, 8, 4, 5, 6})},
-      .mutation_count = 500};
+  return {.name = "mirror",
+          .run_input = [](std::string_view input) { return MirrorRun(input).run_steps(); },
+          .seed_inputs = {MessageScript::encode_steps(
+              {0, 1, 2, 9, 10, 11, 12, 3, 4, 5, 6, 7, 8, 4, 5, 6})},
+          .mutation_count = 500};
 }
 
 }  // namespace twinblk

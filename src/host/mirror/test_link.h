@@ -31,11 +31,16 @@ class TestLink {
     return send_append_frame(simulator_, client_, endpoint_, std::move(frame));
   }
 
-  Status send_stage(const proto::StageDataRequest& request, const Buffer& bytes) {
+  template <typename Response, typename Request>
+  Status send_request(const Request& request, const Buffer& bytes) {
     return simulator_
-        .run_until_ready(client_.call<proto::EmptyResponse>(endpoint_, request,
-                                                            {std::chrono::seconds(1)}, {bytes}))
+        .run_until_ready(
+            client_.call<Response>(endpoint_, request, {std::chrono::seconds(1)}, {bytes}))
         .get_status();
+  }
+
+  Status send_stage(const proto::StageDataRequest& request, const Buffer& bytes) {
+    return send_request<proto::EmptyResponse>(request, bytes);
   }
 
  private:

@@ -117,6 +117,26 @@ TEST_F(LeaseTransitionsTest, ReplacementOfCopiesAppliesOnlyToExpectedRevision) {
   EXPECT_EQ(apply_request(request), ErrorCode::kConflict);
 }
 
+TEST_F(LeaseTransitionsTest, OpenFragmentOnlyGainsAMissingWitness) {
+  const std::uint64_t epoch = record_.epoch();
+  const auto replace_copies = [&](const char* mirror, const char* witness) {
+    proto::UpdateLeaseRequest request = create_request();
+    auto& replacement = *request.mutable_replace_copies();
+    replacement.set_fragment_epoch(epoch);
+    replacement.add_copies()->set_host("a1");
+    replacement.add_copies()->set_host(mirror);
+    replacement.mutable_copies(1)->set_witness_host(witness);
+    return apply_request(request);
+  };
+  EXPECT_EQ(replace_copies("d1", "c1"), ErrorCode::kFailedPrecondition);
+  EXPECT_EQ(replace_copies("b1", ""), ErrorCode::kFailedPrecondition);
+  EXPECT_EQ(replace_copies("b1", "a1"), ErrorCode::kFailedPrecondition);
+  EXPECT_EQ(replace_copies("b1", "c1"), ErrorCode::kOk);
+  EXPECT_EQ(replace_copies("b1", "d1"), ErrorCode::kFailedPrecondition);
+  EXPECT_EQ(record_.epoch(), epoch);
+  EXPECT_EQ(find_open_fragment(record_)->copies(1).witness_host(), "c1");
+}
+
 TEST_F(LeaseTransitionsTest, PreviousHolderIsFenced) {
   const proto::UpdateLeaseRequest request = create_reconfigure(7, {"a1", "c1"});
   ASSERT_EQ(acquire_lease("b1"), ErrorCode::kOk);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 #include <tuple>
 
 #include "base/probe.h"
@@ -108,15 +109,29 @@ Future<> FaultInjector::delay_copy_steadily() {
     co_return;
   }
   COUNT_PROBE("fault.delay_copy_steadily");
-  const SimulatedNode& node = cluster_.get_node(volume.get_attached_host());
+  SimulatedNode& node = random_.generate_bool(0.5) ? cluster_.get_node(volume.get_attached_host())
+                                                   : choose_node(NodeType::kHost);
   SimulatedDeviceOptions& options = random_.choose_element(node.devices)->get_options();
-  spdlog::info("fault: a device of {} has slow syncs for 2.5 s", node.name);
-  options.sync_latency = 40ms;
-  for (int burst_count = 0; burst_count < 25; ++burst_count) {
+  constexpr std::array kResources{"device", "link", "CPU"};
+  const std::string_view resource = random_.choose_element(kResources);
+  spdlog::info("fault: the {} of {} is slow for 4 s", resource, node.name);
+  const auto set_slow = [&](bool is_slow) {
+    if (resource == "device") {
+      options.sync_latency = is_slow ? 40ms : 0ms;
+    } else if (resource == "link") {
+      cluster_.get_fabric().set_extra_latency(node.name, is_slow ? 20ms : 0ms);
+    } else {
+      cluster_.set_paused(node, is_slow);
+    }
+  };
+  for (int burst_count = 0; burst_count < 40; ++burst_count) {
+    set_slow(true);
     volume.start_burst();
-    co_await loop_.sleep_for(100ms);
+    co_await loop_.sleep_for(50ms);
+    set_slow(resource != "CPU");
+    co_await loop_.sleep_for(50ms);
   }
-  options.sync_latency = {};
+  set_slow(false);
 }
 
 Future<> FaultInjector::run_unbounded_corruption() {
