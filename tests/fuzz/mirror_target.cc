@@ -119,7 +119,8 @@ class MirrorRun {
         return append_modified_frame();
       case 12:
         return link_->send_request<proto::HeartbeatResponse>(
-            script_.read_message<proto::HeartbeatRequest>(""), Buffer::allocate_zeroed(kBlockSize));
+            proto::HeartbeatRequest(),
+            Buffer::allocate_zeroed((script_.read_byte() + 1U) * kSectorSize));
       case 3:
         return send_request<proto::RenewLeaseRequest>("epoch: 2 incarnation: 1 paid_iops: 100");
       case 4:
