@@ -233,6 +233,20 @@ TEST_F(SlowStorageTest, DriveThatStaysSlowIsSuspendedOnlyOnce) {
                  ExpectedFailure{.regression_limit = 6, .is_deterministic = false});
 }
 
+// The device is healthy, and hedged reads and writes avoid the server while it waits.
+TEST_F(SlowStorageTest, SchedulingDelaysBelow100MsSuspendNoDrive) {
+  start_load(8 * kMiB, {});
+  set_think_time(50ms);
+  SimulatedNode& server = cluster->get_node("storage0");
+  for (int pause_count = 0; pause_count < 80; ++pause_count) {
+    cluster->set_paused(server, true);
+    simulator->run_for(95ms);
+    cluster->set_paused(server, false);
+    simulator->run_for(10ms);
+    ASSERT_FALSE(has_suspended_drive()) << "pause_count=" << pause_count;
+  }
+}
+
 // I13 keeps the slow node in the groups that it shares with the emptied one. Suspending it takes
 // about a second, and copying those groups at the devices' speed 1.5 s.
 TEST_F(SlowStorageTest, SlowNodeDuringRebuildStallsWritesOnlyUntilItsGroupsAreCopied) {

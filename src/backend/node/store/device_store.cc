@@ -12,6 +12,8 @@
 namespace twinblk::stripe {
 namespace {
 
+// The part of a write stall that the wait for the CPU may explain.
+constexpr Duration kMaxSchedulingDelay = std::chrono::milliseconds(100);
 constexpr Duration kMaxReadStall = std::chrono::seconds(5);
 constexpr Duration kMaxCommitStall = std::chrono::seconds(30);
 constexpr Duration kSpaceCheckInterval = std::chrono::milliseconds(200);
@@ -121,8 +123,8 @@ void DeviceStore::fill_status(proto::DriveStatus& status) {
   status.set_completed_io_count(scheduler_.get_completed_cost());
   status.set_id(to_integer(get_drive_id()));
   status.set_session_id(session_id_);
-  const Duration latency =
-      std::max(committer_->measure_latency(), monitored_device_.get_write_stall());
+  const Duration latency = std::max(committer_->measure_latency(),
+                                    monitored_device_.get_write_stall() - kMaxSchedulingDelay);
   status.set_operation_time_us(static_cast<std::uint64_t>(latency / std::chrono::microseconds(1)));
   if (!get_failure().is_ok()) {
     status.set_error(std::string(get_failure().get_message()));

@@ -20,6 +20,8 @@ constexpr std::uint64_t kMinGenerationBytes = 4 * kMiB;
 constexpr std::uint64_t kLowSpaceBytes = 8 * kMinGenerationBytes;
 constexpr std::uint64_t kLowSpaceGenerationBytes = kPreallocatedLogPageCount / 2 * kBlockSize;
 constexpr Duration kMaxNormalRoundDuration = std::chrono::milliseconds(400);
+// A faster round cancels its timer, and so causes no wake-up.
+constexpr Duration kDelaySampleInterval = std::chrono::milliseconds(5);
 // After a round without updates, the device is idle for this many times the round's duration.
 constexpr int kIdleFactor = 3;
 // An erasure takes at most 1% of the device's time, also between updates.
@@ -47,7 +49,23 @@ Duration MetadataCommitter::measure_latency() {
       (!rounds_.is_pending() || (log_.is_erasing() && queue_.empty() && !round_start_time_))) {
     std::ignore = commit_operations(std::string());
   }
-  return std::max(previous_round_duration_, get_round_duration());
+  return std::max(previous_device_time_, get_device_time());
+}
+
+Duration MetadataCommitter::get_device_time() const {
+  return round_start_time_
+             ? std::min(loop_.get_time(), sample_deadline_) - *round_start_time_ - scheduling_delay_
+             : Duration::zero();
+}
+
+Future<> MetadataCommitter::measure_scheduling_delay() {
+  scheduling_delay_ = {};
+  for (sample_deadline_ = *round_start_time_ + kDelaySampleInterval;;) {
+    co_await loop_.sleep_until(sample_deadline_);
+    const TimePoint now = loop_.get_time();
+    scheduling_delay_ += now - sample_deadline_;
+    sample_deadline_ = now + kDelaySampleInterval;
+  }
 }
 
 Future<Result<PageAllocator>> MetadataCommitter::format_drive(std::string operations) {
@@ -159,6 +177,7 @@ Future<> MetadataCommitter::run_rounds() {
     }
     if (failure_.is_ok()) {
       round_start_time_ = loop_.get_time();
+      const Future<> delay_measurement = measure_scheduling_delay();
       Future<Status> round = erases ? log_.erase_next_slice() : write_round(std::move(operations));
       const Status status = co_await round;
       if (!status.is_ok()) {
@@ -166,6 +185,7 @@ Future<> MetadataCommitter::run_rounds() {
       }
     }
     previous_round_duration_ = get_round_duration();
+    previous_device_time_ = get_device_time();
     round_start_time_.reset();
     if (erases) {
       erasure_time_ = loop_.get_time() + kErasureIdleFactor * previous_round_duration_;

@@ -26,8 +26,8 @@ class MetadataCommitter {
   const Status& get_failure() const { return failure_; }
   // Zero between rounds.
   Duration get_round_duration() const;
-  // The duration of the current or the previous round. If that was slow, it starts an empty round,
-  // so that an idle drive shows its recovery.
+  // The duration of the current or the previous round, without the wait for the CPU. If that was
+  // slow, it starts an empty round, so that an idle drive shows its recovery.
   Duration measure_latency();
   // A checkpoint of a state within these limits always fits a half of the log.
   std::uint64_t get_max_index_bytes() const { return get_half_bytes() * 3 / 8; }
@@ -60,6 +60,9 @@ class MetadataCommitter {
   bool has_work() const;
   void start_rounds();
   Future<> run_rounds();
+  Future<> measure_scheduling_delay();
+  // Of the current round, without the time in which the shard waited for its CPU.
+  Duration get_device_time() const;
   Future<Status> write_round(std::string operations);
 
   EventLoop& loop_;
@@ -73,6 +76,10 @@ class MetadataCommitter {
   bool is_rewrite_requested_ = false;
   std::optional<TimePoint> round_start_time_;
   Duration previous_round_duration_{};
+  Duration previous_device_time_{};
+  // The lateness of the current round's timers, and the deadline of the next one.
+  Duration scheduling_delay_{};
+  TimePoint sample_deadline_;
   TimePoint erasure_time_;  // Of the next slice, at the earliest.
   Status failure_;
   Future<> rounds_;
