@@ -164,7 +164,8 @@ void FragmentWriter::commit_synced_records() {
     for (std::size_t index = 0; index < kCopyCount; ++index) {
       Peer& peer = copies_[index].peer;
       copies_[index].record_stall.reset_duration(last_commit_time_);
-      peer.state.record_commit(wait, *sync_times[index] - *sync_times[1 - index]);
+      peer.state.record_commit(wait, *sync_times[index] - *sync_times[1 - index],
+                               last_commit_time_);
       if (peer.state.is_lagging()) {
         client_.get_peer_monitor().start_comparison(peer, copies_[1 - index].peer,
                                                     client_.get_shard_key());

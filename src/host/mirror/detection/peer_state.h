@@ -87,8 +87,10 @@ class PeerState {
   std::optional<std::uint32_t> find_overtaken_write_count() const { return overtaken_write_count_; }
 
   // A commit has waited for `wait`, and the peer synced its record `lag` after the other copy.
-  void record_commit(Duration wait, Duration lag) {
+  void record_commit(Duration wait, Duration lag, TimePoint now) {
     if (lag >= kMinLag) {
+      first_lag_time_ = lagging_record_count_ == 0 ? now : first_lag_time_;
+      last_lag_time_ = now;
       lag_duration_ = std::min(lag_duration_ + wait, 2 * kMinLagDuration);
       ++lagging_record_count_;
     } else if (lagging_record_count_ > 0) {
@@ -99,9 +101,10 @@ class PeerState {
     }
   }
   // True if commits spend a considerable part of their time waiting for this peer alone. That is no
-  // failure, only a reason to compare it with others.
+  // failure, only a reason to compare it with others. One delay of many records is none.
   bool is_lagging() const {
-    return lag_duration_ >= kMinLagDuration && lagging_record_count_ >= kMinLaggingRecordCount;
+    return lag_duration_ >= kMinLagDuration && lagging_record_count_ >= kMinLaggingRecordCount &&
+           last_lag_time_ - first_lag_time_ >= kMinLagDuration;
   }
   void reset_lag() {
     lag_duration_ = {};
@@ -135,6 +138,8 @@ class PeerState {
   TimePoint backlog_time_ = TimePoint::min();
   std::optional<std::uint32_t> overtaken_write_count_;
   Duration lag_duration_{};
+  TimePoint first_lag_time_;
+  TimePoint last_lag_time_;
   std::uint64_t lagging_record_count_ = 0;
 };
 

@@ -60,6 +60,15 @@ TEST_F(PeerStateTest, RoundTripExtendsTheTimeoutUnlessItSpansAFailure) {
   EXPECT_EQ(state_.get_silence_timeout(now_ + 3s), 130ms);
 }
 
+TEST_F(PeerStateTest, OneDelayOfManyRecordsIsNoLag) {
+  for (int volume_count = 0; volume_count < 30; ++volume_count) {
+    state_.record_commit(90ms, 90ms, now_);
+  }
+  EXPECT_FALSE(state_.is_lagging());
+  state_.record_commit(90ms, 90ms, now_ + 200ms);
+  EXPECT_TRUE(state_.is_lagging());
+}
+
 TEST_F(PeerStateTest, ReportsOfAPeerExtendTheTimeoutOnlyUpToItsLimit) {
   proto::CopyLoad load;
   load.set_scheduling_delay_us(UINT32_MAX);
