@@ -9,6 +9,8 @@ namespace twinblk {
 namespace {
 
 constexpr CallOptions kControlCall{.timeout = std::chrono::seconds(1)};
+// A timely inspection cancels this timer, and so causes no wake-up.
+constexpr Duration kHeartbeatDelay = std::chrono::milliseconds(50);
 // A volume streams after this many large records in a row. One short record does not end that.
 constexpr std::uint32_t kStreamingScore = 16;
 
@@ -17,7 +19,9 @@ constexpr std::uint32_t kStreamingScore = 16;
 struct CopyClient::Query {
   Message<proto::InspectCopyRequest> request;
   CopyReports reports;
-  std::set<std::string> pending_hosts;
+  std::size_t pending_count = 0;
+  bool detects_silence = false;
+  std::size_t silent_count = 0;  // Of the pending ones.
   Condition changed;
 };
 
@@ -74,39 +78,44 @@ Future<CopyReports> CopyClient::query_hosts(Epoch fence_epoch, std::set<std::str
   query.request.body.set_volume_id(to_integer(volume_id_));
   query.request.body.set_lease_epoch(to_integer(fence_epoch));
   query.request.body.set_shard_key(shard_key_);
-  query.pending_hosts = hosts;
+  query.pending_count = hosts.size();
+  query.detects_silence = waits_for_live_hosts;
   TaskSet calls;
   for (const std::string& host : hosts) {
     calls.add_task(query_host(host, query));
   }
-  while (!query.pending_hosts.empty() && !is_sufficient(query.reports)) {
+  while (query.pending_count > 0 && !is_sufficient(query.reports)) {
     co_await query.changed.wait();
   }
   Future<> grace_timer = get_loop().sleep_for(grace_period);
-  while (!query.pending_hosts.empty() && !grace_timer.is_ready()) {
+  while (query.pending_count > 0 && !grace_timer.is_ready()) {
     Future<> changed = query.changed.wait();
     co_await wait_for_any(changed, grace_timer);
   }
-  for (const std::string& host : hosts) {
-    while (waits_for_live_hosts && query.pending_hosts.contains(host)) {
-      Future<> silence = get_peer_monitor().wait_until_silent(get_peer(host), shard_key_);
-      Future<> changed = query.changed.wait();
-      co_await wait_for_any(changed, silence);
-      if (silence.is_ready()) {
-        break;
-      }
-    }
+  while (waits_for_live_hosts && query.pending_count > query.silent_count) {
+    co_await query.changed.wait();
   }
   co_return std::move(query.reports);
 }
 
 Future<> CopyClient::query_host(std::string host, Query& query) const {
-  auto response = co_await call<proto::CopyReport>(host, query.request, kControlCall);
+  auto inspection = call<proto::CopyReport>(host, query.request, kControlCall);
+  if (query.detects_silence && !inspection.is_ready()) {
+    Future<> silence = get_peer_monitor().wait_until_silent(get_peer(host), shard_key_, kHeartbeatDelay);
+    co_await wait_for_any(inspection, silence);
+    if (!inspection.is_ready()) {
+      ++query.silent_count;
+      query.changed.notify_all();
+      co_await wait_for_any(inspection);
+      --query.silent_count;
+    }
+  }
+  auto response = co_await inspection;
   if (response.is_ok()) {
     get_peer(host).state.record_response(get_loop().get_time());
     query.reports[host] = {std::move(response->body), get_loop().get_time()};
   }
-  query.pending_hosts.erase(host);
+  --query.pending_count;
   query.changed.notify_all();
 }
 

@@ -110,8 +110,9 @@ void PeerMonitor::poll_peer(Peer& peer, TimePoint start_time, std::uint32_t shar
   }
 }
 
-Future<> PeerMonitor::wait_until_silent(Peer& peer, std::uint32_t shard_key) {
+Future<> PeerMonitor::wait_until_silent(Peer& peer, std::uint32_t shard_key, Duration delay) {
   const TimePoint start_time = loop_.get_time();
+  co_await loop_.sleep_for(delay);
   while (!peer.state.is_silent(loop_.get_time())) {
     co_await wait_for_poll();
     poll_peer(peer, start_time, shard_key);
