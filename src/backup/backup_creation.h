@@ -28,14 +28,15 @@ struct CreationReport {
   bool was_present = false;
   std::string parent_name;  // Empty for a full backup.
   std::uint64_t read_bytes = 0;
-  std::uint64_t stored_bytes = 0;  // Of the packs that this call wrote.
-  Status collection_error;         // Of the deletions that waited for this backup.
+  std::uint64_t stored_bytes = 0;   // Of the packs that this call wrote.
+  std::uint64_t checked_bytes = 0;  // Of the reused objects that it had to read.
+  Status collection_error;          // Of the deletions that waited for this backup.
 };
 
 // Stores what differs from the nearest snapshot of the volume that has a backup, unless `is_full`.
-// It keeps the packs that an interrupted call for the same snapshot has written. It reads each
-// object that it reuses, and stores the data of a damaged one again. The snapshot's existing backup
-// is replaced if `is_full`, or if it is damaged.
+// It keeps the packs that an interrupted call for the same snapshot has written. It checks each
+// object that it reuses, as ObjectVerifier does, and stores the data of a damaged one again. The
+// snapshot's existing backup is replaced if `is_full`, or if it is damaged.
 Result<CreationReport> create_backup(const Repository& repository, SnapshotSource& source,
                                      bool is_full, const ProgressCallback& report_progress);
 

@@ -16,6 +16,10 @@ constexpr std::size_t kMinDirectReceiveBytes = 16 * kKiB;
 // Small buffers beyond this backlog are parts of a bulk transfer.
 constexpr std::size_t kMaxSmallBacklogBytes = 64 * kKiB;
 
+// Above the size of a mirrored record, whose decryption should overlap its transfer.
+constexpr std::size_t kMinBatchedReceiveBytes = 256 * kKiB + 1;
+constexpr std::size_t kMaxBatchedReceiveBytes = 512 * kKiB;
+
 // Fills `first`, which may be empty, and then `second`.
 ssize_t receive_bytes(int descriptor, std::span<std::byte> first, std::span<std::byte> second) {
   if (first.empty()) {
@@ -109,8 +113,25 @@ Future<Result<Buffer>> SocketStream::receive_into(const Buffer& destination) {
   // Reading from the event loop keeps a fast sender from monopolizing the thread.
   if (is_readable_) {
     socket_->get_reactor().schedule_task(receive_task_);
+  } else {
+    update_low_water_mark();
   }
   return receive_promise_.get_future();
+}
+
+// The thread wakes once for a large payload, and not for each of the sender's slices.
+void SocketStream::update_low_water_mark() {
+  int size_bytes = 1;
+  if (has_bulk_input_ && destination_.get_size() >= kMinBatchedReceiveBytes) {
+    // The start of a record may already have left the socket.
+    size_bytes = static_cast<int>(std::min(destination_.get_size(), kMaxBatchedReceiveBytes) -
+                                  kTlsMaxContentBytes - kTlsOverheadBytes);
+  }
+  // The kernel raises an event if the socket already has that much.
+  if (std::exchange(low_water_mark_bytes_, size_bytes) != size_bytes) {
+    CHECK(setsockopt(get_descriptor(), SOL_SOCKET, SO_RCVLOWAT, &size_bytes, sizeof(int)) == 0,
+          "setting SO_RCVLOWAT failed with errno={}", errno);
+  }
 }
 
 bool SocketStream::is_input_needed() const { return is_readable_ && receive_promise_.has_future(); }
@@ -122,6 +143,10 @@ void SocketStream::receive_slice() {
   std::span<std::byte> bytes = socket_->get_reactor().get_receive_buffer().get_mutable_bytes();
   if (!tls_ && !destination_.is_empty()) {
     bytes = destination_.get_mutable_bytes().first(std::min(bytes.size(), destination_.get_size()));
+  } else {
+    // The caller has to copy what exceeds the destination.
+    bytes = bytes.first(
+        std::clamp(destination_.get_size() + kKiB, Reactor::kReceiveBufferSize, bytes.size()));
   }
   if (const auto priority = receive_task_.get_priority(); priority != Reactor::Priority::kSmall) {
     // The addition leaves room for the overhead of full TLS records.
@@ -154,6 +179,9 @@ void SocketStream::receive_slice() {
     fail_sending();
   }
   deliver_input();
+  if (!is_readable_ && receive_promise_.has_future()) {
+    update_low_water_mark();
+  }
 }
 
 void SocketStream::accept_plaintext(std::size_t size_bytes) {
@@ -250,7 +278,10 @@ void SocketStream::notify_send_waiters() {
 }
 
 std::size_t SocketStream::get_send_slice_bytes() const {
-  return socket_->get_reactor().get_slice_bytes(send_task_.get_priority(), queued_bytes_);
+  const std::size_t slice_bytes =
+      socket_->get_reactor().get_slice_bytes(send_task_.get_priority(), queued_bytes_);
+  // A short remainder is not worth another system call and another wake-up of the receiver.
+  return queued_bytes_ <= slice_bytes + slice_bytes / 4 ? queued_bytes_ : slice_bytes;
 }
 
 void SocketStream::send_slice() {
