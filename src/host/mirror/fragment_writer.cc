@@ -23,6 +23,7 @@ constexpr Duration kMaxQueueDuration = std::chrono::seconds(10);
 constexpr int kStallLatencyFactor = 4;
 constexpr Duration kMaxDeviceQueueTimeout = std::chrono::seconds(2);
 constexpr Duration kMaxSlowDeviceTimeout = milliseconds(18'000);
+constexpr Duration kBacklogMemory = milliseconds(500);
 constexpr Duration kMaxLinkQueueTimeout = milliseconds(3500);
 // For two devices that complete nothing, or a copy that answers heartbeats but receives no record.
 constexpr Duration kUnexplainedStallTimeout = std::chrono::seconds(1);

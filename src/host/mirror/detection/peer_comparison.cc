@@ -23,6 +23,8 @@ constexpr int kLateDurationDivisor = 3;
 constexpr Duration kSlowDeviceLatency = 25ms;
 // A backlogged log has up to 4 MiB in flight, so this is the latency of a device of 56 MB/s.
 constexpr Duration kSlowBackloggedLatency = 75ms;
+// The batches in flight can complete together, and reads can double the time to the next ones.
+constexpr int kBacklogLatencyFactor = 4;
 constexpr std::uint32_t kMinOvertakenWriteCount = 3;
 constexpr int kFasterFactor = 4;
 constexpr int kConclusiveFactor = 16;
@@ -35,9 +37,9 @@ bool is_short_of_cpu(const PeerMeasurement& peer) {
   return peer.peak_scheduling_delay >= 2 * kLateRoundTrip;
 }
 
-// No queue lets a write end long after later ones.
+// A slow device causes a backlog now and then, and no queue lets a write end long after later ones.
 bool has_device_queue(const PeerMeasurement& peer) {
-  return peer.has_backlog && peer.overtaken_write_count < kMinOvertakenWriteCount;
+  return 2 * peer.backlog_probe_count >= peer.probe_count && peer.overtaken_write_count < kMinOvertakenWriteCount;
 }
 
 // Moving the local copy doubles the load of the link, so a busy local device has a higher limit.
@@ -122,7 +124,9 @@ void PeerMeasurement::record_probe(Duration round_trip, const PeerState& state, 
   squared_round_trip_sum_s += Seconds(round_trip).count() * Seconds(round_trip).count();
   write_latency_sum += state.get_write_latency();
   peak_scheduling_delay = std::max(peak_scheduling_delay, state.get_scheduling_delay());
-  has_backlog |= now < state.get_backlog_time() + kBacklogMemory;
+  const TimePoint backlog_end_time =
+      state.get_backlog_time() + kBacklogLatencyFactor * state.get_write_latency();
+  backlog_probe_count += now < backlog_end_time ? 1 : 0;
   if (const std::optional<std::uint32_t> count = state.find_overtaken_write_count()) {
     first_overtaken_write_count = first_overtaken_write_count.value_or(*count);
     overtaken_write_count = *count - *first_overtaken_write_count;

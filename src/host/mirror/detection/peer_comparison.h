@@ -28,7 +28,7 @@ struct PeerMeasurement {
   Duration write_latency_sum{};
   int probe_count = 0;
   Duration peak_scheduling_delay{};
-  bool has_backlog = false;
+  int backlog_probe_count = 0;  // Those that found the device working on a backlog.
   std::optional<std::uint32_t> first_overtaken_write_count;
   std::uint32_t overtaken_write_count = 0;  // Since the first probe.
 };

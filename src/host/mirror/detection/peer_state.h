@@ -11,9 +11,6 @@
 
 namespace twinblk {
 
-// For how long a report of a backlog explains the latency of a device.
-inline constexpr Duration kBacklogMemory = std::chrono::milliseconds(500);
-
 // How long a condition has lasted while this shard was running. A gap between two observations
 // counts as little more than kPeerPollInterval, so the observer's own pause is no evidence.
 class ObservedDuration {
