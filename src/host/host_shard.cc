@@ -13,6 +13,7 @@
 #include "host/volume/volume_registry.h"
 #include "metadata/lease/capability_fetcher.h"
 #include "metadata/shard_registration.h"
+#include "qos/link/link_monitor.h"
 #include "rpc/rpc_server.h"
 
 namespace twinblk {
@@ -21,13 +22,17 @@ namespace {
 class RunningHostShard final : public HostShard {
  public:
   RunningHostShard(EventLoop& loop, Network& network, std::unique_ptr<CacheDevice> device,
-                   HostBackend& backend, ExportFactory& export_factory, HostOptions options,
-                   std::unique_ptr<Listener> listener)
+                   HostBackend& backend, ExportFactory& export_factory, qos::LinkMonitor& link,
+                   HostOptions options, std::unique_ptr<Listener> listener)
       : loop_(loop),
         options_(std::move(options)),
         device_(std::move(device)),
         monitor_(loop, options_.slow_request_threshold),
-        rpc_client_(loop, network, options_.streaming_network),
+        link_(link),
+        rpc_client_(loop, link.wrap_network(network),
+                    options_.streaming_network != nullptr
+                        ? &link.wrap_network(*options_.streaming_network)
+                        : nullptr),
         journal_(loop, rpc_client_, options_.shard,
                  {.list_log_epochs = [this] { return list_log_epochs(); },
                   .describe_device = [this] { return describe_device(); }}),
@@ -222,6 +227,7 @@ class RunningHostShard final : public HostShard {
         .image_cache = *image_cache_,
         .export_factory = transfer_service_.emplace(export_factory, *server_),
         .monitor = monitor_,
+        .link = link_,
         .machine_generation = registration_.get_machine_generation(),
         .dirty_limit_bytes = static_cast<std::uint64_t>(size_bytes * options_.dirty_fraction)});
     registry_.emplace(*context_, *device_, registration_);
@@ -238,6 +244,7 @@ class RunningHostShard final : public HostShard {
   HostOptions options_;
   std::unique_ptr<CacheDevice> device_;
   RequestMonitor monitor_;
+  qos::LinkMonitor& link_;
   RpcClient rpc_client_;
   NodeJournal journal_;
   ManagerClient manager_;
@@ -281,6 +288,7 @@ Future<> decline_connections(EventLoop& loop, Listener& listener) {
 Future<Result<std::unique_ptr<HostShard>>> start_host_shard(EventLoop& loop, Network& network,
                                                             Device& device, HostBackend& backend,
                                                             ExportFactory& export_factory,
+                                                            qos::LinkMonitor& link,
                                                             HostOptions options) {
   Result<std::unique_ptr<Listener>> listener = network.listen(options.shard.listen_address);
   CO_RETURN_IF_ERROR(listener);
@@ -289,7 +297,7 @@ Future<Result<std::unique_ptr<HostShard>>> start_host_shard(EventLoop& loop, Net
       loop, device, options.on_device_recovery, options.shard.incarnation);
   declining = {};
   co_return std::make_unique<RunningHostShard>(loop, network, std::move(cache_device), backend,
-                                               export_factory, std::move(options),
+                                               export_factory, link, std::move(options),
                                                std::move(*listener));
 }
 

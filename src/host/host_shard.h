@@ -13,6 +13,10 @@
 
 namespace twinblk {
 
+namespace qos {
+class LinkMonitor;
+}
+
 struct HostMetrics;
 
 // One thread's part of a host: its volumes, the copies that it stores for other hosts, and its read
@@ -36,10 +40,11 @@ class HostShard {
 
 // Returns once the log is replayed and the shard listens; it registers in the background. `device`
 // is this shard's part of the cache device, at least 4 MiB. If it is unreadable, the shard runs
-// without it. The arguments outlive the result.
+// without it. `link` measures its connections. The arguments outlive the result.
 Future<Result<std::unique_ptr<HostShard>>> start_host_shard(EventLoop& loop, Network& network,
                                                             Device& device, HostBackend& backend,
                                                             ExportFactory& export_factory,
+                                                            qos::LinkMonitor& link,
                                                             HostOptions options);
 
 }  // namespace twinblk

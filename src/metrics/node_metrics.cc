@@ -119,7 +119,8 @@ void add_metrics(MetricSet& metrics, const HostMetrics& shard) {
                     single_copy_bytes);
   for (const char* reason :
        {"limit", "fair_share", "dirty_budget", "host_saturated", "host_oversubscribed",
-        "backend_full", "backend_latency", "backend_saturated", "backend_oversubscribed"}) {
+        "backend_full", "backend_latency", "backend_saturated", "backend_oversubscribed",
+        "link_saturated", "link_oversubscribed"}) {
     const auto is_throttled = [&](const HostMetrics::Volume& volume) {
       return std::ranges::count(volume.report.throttle_reasons(), reason) > 0;
     };

@@ -4,6 +4,20 @@
 #include "metrics/node_metrics.h"
 
 namespace twinblk {
+namespace {
+
+void add_link_metrics(MetricSet& metrics, const qos::LinkStatus& link) {
+  metrics.add_value({"host_link_saturated", "1 while the link is divided among the volumes."},
+                    link.congestion.price > 0);
+  metrics.add_value({"host_link_paid_rate_ratio", "The part of the paid rates that fits the link."},
+                    1 / link.congestion.reservation_divisor);
+  metrics.add_value({"host_link_queue_seconds", "Queueing delay towards the median peer."},
+                    qos::to_seconds(link.queue_delay));
+  metrics.add_value({"host_link_bytes_per_second", "Measured rate of the link while saturated."},
+                    link.bytes_per_second);
+}
+
+}  // namespace
 
 void add_metrics(MetricSet& metrics, const HostResourceMetrics& resources) {
   using Seconds = std::chrono::duration<double>;
@@ -31,6 +45,9 @@ void add_metrics(MetricSet& metrics, const HostResourceMetrics& resources) {
   for (const HostMetrics::Volume& volume : resources.shard.volumes) {
     metrics.add_value({"volume_shard_index", "The shard that serves the volume.", "volume"},
                       resources.shard_index, volume.name);
+  }
+  if (resources.shard_index == 0) {
+    add_link_metrics(metrics, resources.link);
   }
   // The counts belong to the process, and the values of the shards are added.
   for (std::uint8_t index = 0; resources.shard_index == 0 && index < kWorkKindNames.size();

@@ -4,6 +4,7 @@
 #include "io/device/wear_counting_device.h"
 #include "io/loop/loop_statistics.h"
 #include "metrics/metric_set.h"
+#include "qos/link/link_scheduler.h"
 
 namespace twinblk {
 
@@ -13,6 +14,7 @@ struct HostResourceMetrics {
   DeviceWear wear;
   LoopStatistics loop;
   std::uint32_t shard_index = 0;
+  qos::LinkStatus link;  // Of the whole host.
 };
 
 struct BackThreadMetrics {

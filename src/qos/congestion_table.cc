@@ -1,5 +1,7 @@
 #include "qos/congestion_table.h"
 
+#include "qos/link/link_monitor.h"
+
 namespace twinblk::qos {
 namespace {
 
@@ -59,12 +61,26 @@ RequestTag CongestionTable::complete_tag(std::uint32_t shard_id, double cost, Re
   tag.reservation_pressure = now < pressure_expiry_ ? pressure_ : 0;
   tag.delayed_fraction = entry.delayed_fraction;
   latency_price_.record_request(cost, tag, entry.congestion.price, now);
+  if (link_ != nullptr) {
+    link_->record_request(cost, tag, now);
+  }
   return tag;
+}
+
+Congestion CongestionTable::get_link_congestion(TimePoint now) const {
+  return link_ != nullptr ? link_->get_scheduler().get_congestion(now) : Congestion();
+}
+
+std::uint64_t CongestionTable::get_burst_bytes(TimePoint now) const {
+  return link_ != nullptr ? link_->get_scheduler().get_burst_bytes(now) : UINT64_MAX;
 }
 
 Congestion CongestionTable::get_congestion(std::uint32_t shard_id, TimePoint now) const {
   Congestion congestion = get_entry(shard_id, now).congestion;
-  congestion.price = std::max(congestion.price, latency_price_.get_price(now));
+  const Congestion link = get_link_congestion(now);
+  congestion.price = std::max({congestion.price, link.price, latency_price_.get_price(now)});
+  congestion.reservation_divisor =
+      std::max(congestion.reservation_divisor, link.reservation_divisor);
   congestion.is_path_queued = path_.is_queued(now);
   return congestion;
 }

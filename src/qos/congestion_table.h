@@ -10,8 +10,10 @@
 
 namespace twinblk::qos {
 
-// A host's view of congestion: the latest signal of each storage shard, and its own price for
-// the queues between its volumes and all of them.
+class LinkMonitor;
+
+// A host's view of congestion: the latest signal of each storage shard, that of its link, and its
+// own price for the other queues between its volumes and the shards.
 class CongestionTable {
  public:
   struct Response {
@@ -23,6 +25,12 @@ class CongestionTable {
   };
 
   explicit CongestionTable(EventLoop& loop) : path_(loop) {}
+
+  // It outlives this object.
+  void set_link(LinkMonitor* link) { link_ = link; }
+  Congestion get_link_congestion(TimePoint now) const;
+  // See LinkScheduler::get_burst_bytes().
+  std::uint64_t get_burst_bytes(TimePoint now) const;
 
   void record_response(const Response& response, VolumePacer& pacer, TimePoint now);
   // For a response whose latency says nothing about the volumes' reservations.
@@ -59,6 +67,7 @@ class CongestionTable {
   TimePoint pressure_expiry_;
   LatencyPrice latency_price_;
   PathMonitor path_;
+  LinkMonitor* link_ = nullptr;
 };
 
 }  // namespace twinblk::qos

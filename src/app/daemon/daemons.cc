@@ -37,6 +37,7 @@
 #include "metadata/incarnation.h"
 #include "metrics/metrics_server.h"
 #include "metrics/resource_metrics.h"
+#include "qos/link/link_monitor.h"
 #include "qos/tuning.h"
 
 namespace twinblk {
@@ -191,17 +192,25 @@ Future<Status> serve_until_rejected(std::string address, Future<Status> rejectio
 Result<std::shared_ptr<HostBackend>> connect_host_to_backend(const ShardedNodeConfig& config,
                                                              std::uint64_t reserve_bytes,
                                                              std::uint64_t leaf_cache_bytes,
+                                                             qos::LinkScheduler& link_scheduler,
                                                              UringEventLoop& loop) {
+  struct Transport {
+    std::unique_ptr<Network> network;
+    std::optional<qos::LinkMonitor> link;
+  };
   reserve_thread_heap(reserve_bytes);
   auto network = create_tls_network(loop, config.tls);
   RETURN_IF_ERROR(network);
-  return connect_to_backend(loop, std::move(*network), config.managers,
-                            {.max_leaf_cache_bytes = leaf_cache_bytes});
+  const auto transport = std::make_shared<Transport>(*std::move(network));
+  qos::LinkMonitor& link = transport->link.emplace(loop, link_scheduler);
+  return connect_to_backend(loop, {transport, &link.wrap_network(*transport->network)},
+                            config.managers,
+                            {.max_leaf_cache_bytes = leaf_cache_bytes, .link = &link});
 }
 
 Status start_back_threads(const HostConfig& config, const ShardThreadOptions& options,
                           std::uint32_t shard_count, std::uint64_t device_bytes,
-                          BackThreads& threads) {
+                          qos::LinkScheduler& link_scheduler, BackThreads& threads) {
   const std::uint64_t reserve_bytes =
       compute_back_thread_reserve_bytes(device_bytes / options.service_thread_count);
   for (std::uint32_t index = 0; index < options.service_thread_count; ++index) {
@@ -210,7 +219,8 @@ Status start_back_threads(const HostConfig& config, const ShardThreadOptions& op
          .poll_duration = options.poll_duration,
          .cpus = options.get_service_cpus(shard_count, index)},
         std::bind_front(connect_host_to_backend, std::cref(config.node), reserve_bytes,
-                        config.leaf_cache_bytes / options.service_thread_count)));
+                        config.leaf_cache_bytes / options.service_thread_count,
+                        std::ref(link_scheduler))));
   }
   return {};
 }
@@ -228,9 +238,9 @@ void add_host_metrics(const BackThreads& back_threads, const HostResourceMetrics
 }
 
 Future<Status> serve_host_shard(const HostConfig& config, const ShardedNode& node,
-                                BackThreads& back_threads, MetricsServer& metrics,
-                                std::span<HostShard*> running_shards, UringEventLoop& loop,
-                                std::uint32_t shard_index) {
+                                BackThreads& back_threads, qos::LinkScheduler& link_scheduler,
+                                MetricsServer& metrics, std::span<HostShard*> running_shards,
+                                UringEventLoop& loop, std::uint32_t shard_index) {
   std::unique_ptr<Device> device = node.create_device(loop, shard_index);
   reserve_thread_heap(compute_shard_reserve_bytes(device->get_size_bytes()));
   const auto network = create_tls_network(loop, config.node.tls);
@@ -271,16 +281,18 @@ Future<Status> serve_host_shard(const HostConfig& config, const ShardedNode& nod
   auto streaming_network_creation = create_threaded_network(loop, config.node.tls);
   const auto streaming_network = co_await streaming_network_creation;
   CO_RETURN_IF_ERROR(streaming_network);
+  qos::LinkMonitor link(loop, link_scheduler);
   options.streaming_network = streaming_network->get();
   const auto shard = co_await start_host_shard(loop, **network, counting_device, *backend,
-                                               export_factory, options);
+                                               export_factory, link, options);
   CO_RETURN_IF_ERROR(shard);
   running_shards[shard_index] = shard->get();
   const Future<> scrapes = metrics.serve_shard(loop, **network, shard_index, [&] {
     return Future<MetricsServer::Snapshot>::make_ready(
         std::bind_front(add_host_metrics, std::cref(back_threads),
                         HostResourceMetrics{(*shard)->collect_metrics(), counting_device.get_wear(),
-                                            loop.get_reactor()->get_statistics(), shard_index}));
+                                            loop.get_reactor()->get_statistics(), shard_index,
+                                            link_scheduler.get_status(loop.get_time())}));
   });
   Future<Status> service =
       serve_until_rejected(options.shard.listen_address, (*shard)->wait_for_rejection());
@@ -458,17 +470,19 @@ Status run_host_daemon(const HostConfig& config) {
   options.service_thread_count = static_cast<std::uint32_t>(config.back_thread_count.value_or(
       count_back_threads(node->get_shard_count(),
                          options.cpus.empty() ? count_available_cores() : options.cpus.size())));
+  qos::LinkScheduler link_scheduler;
   BackThreads back_threads(options.service_thread_count);
   MetricsServer metrics(node->get_shard_count(), kShardScrapeTimeout);
   const auto start_services = [&]() -> Status {
     RETURN_IF_ERROR(make_metrics_starter(metrics, config.node)());
     return start_back_threads(config, options, node->get_shard_count(),
-                              node->get_devices().front().get_size_bytes(), back_threads);
+                              node->get_devices().front().get_size_bytes(), link_scheduler,
+                              back_threads);
   };
   return run_shard_threads(
       node->get_shard_count(), options, start_services,
       std::bind_front(serve_host_shard, std::cref(config), std::cref(*node), std::ref(back_threads),
-                      std::ref(metrics), std::span(shards)),
+                      std::ref(link_scheduler), std::ref(metrics), std::span(shards)),
       [&shards](std::uint32_t index) { return stop_host_shard(shards[index]); });
 }
 

@@ -36,10 +36,13 @@ inline void apply_volume_rate(const VolumeRate& rate, std::uint64_t& guest_write
 inline BackendThrottling describe_throttling(const qos::VolumePacer& pacer,
                                              const qos::CongestionTable& congestion,
                                              TimePoint now) {
-  return {pacer.get_target_iops(now),
-          pacer.get_reservation_divisor() > qos::kOversubscribedReservationDivisor,
-          congestion.is_host_saturated(), congestion.has_transit_queue(now),
-          pacer.get_batch_latency()};
+  // The link's divisor changes faster than the pacer's mean, and is no fault of the backend.
+  const bool has_link_divisor = congestion.get_link_congestion(now).reservation_divisor > 1;
+  return {
+      pacer.get_target_iops(now),
+      !has_link_divisor && pacer.get_reservation_divisor() > qos::kOversubscribedReservationDivisor,
+      has_link_divisor || congestion.is_host_saturated(), congestion.has_transit_queue(now),
+      pacer.get_batch_latency()};
 }
 
 }  // namespace twinblk

@@ -56,6 +56,7 @@ class ConnectedBackend final : public HostBackend {
       groups_ = stripe::create_group_directory(loop_, rpc_client_, manager_client_);
       stripe_client_.emplace(loop_, rpc_client_, *groups_);
       stripe_client_->enable_slice_scheduler();
+      stripe_client_->set_link(stripe_options_.link);
       map_memory_ = std::make_shared<stripe::MapMemory>(stripe_options_.map_memory_bytes,
                                                         stripe_options_.max_leaf_cache_bytes);
       legacy_client_ = conversion::create_legacy_client(loop_, rpc_client_, manager_client_);

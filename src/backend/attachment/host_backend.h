@@ -10,6 +10,10 @@
 
 namespace twinblk {
 
+namespace qos {
+class LinkMonitor;
+}
+
 struct StripeBackendOptions {
   // For the maps, overlays and stripe buffers of this thread's volumes.
   std::uint64_t map_memory_bytes = kGiB;
@@ -17,6 +21,8 @@ struct StripeBackendOptions {
   std::uint32_t stripe_data_page_count = 1024;
   // Limits the part of `map_memory_bytes` that caches the leaves of maps.
   std::uint64_t max_leaf_cache_bytes = UINT64_MAX;
+  // The monitor of the backend's network, if it has one. It lives as long as that network.
+  qos::LinkMonitor* link = nullptr;
 };
 
 // Returns one thread's client of the storage nodes, with RPC and manager clients of its own. It

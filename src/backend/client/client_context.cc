@@ -36,7 +36,10 @@ std::uint32_t StripeClientContext::get_slice_page_count(const UnitGroup& group) 
     costs.push_back(cost == 0 ? qos::kMaxSliceCost : std::min(cost, qos::kMaxSliceCost));
   }
   std::ranges::sort(costs);
-  return static_cast<std::uint32_t>(costs[costs.size() / 2] * kPaidIoBytes / kBlockSize);
+  const std::uint64_t link_cost =
+      congestion.get_burst_bytes(loop.get_time()) / (costs.size() * kPaidIoBytes);
+  const std::uint64_t cost = std::clamp<std::uint64_t>(link_cost, 1, costs[costs.size() / 2]);
+  return static_cast<std::uint32_t>(cost * kPaidIoBytes / kBlockSize);
 }
 
 }  // namespace twinblk::stripe

@@ -277,6 +277,8 @@ void StripeClient::enable_slice_scheduler() {
   context_->slice_scheduler = std::make_unique<SliceScheduler>(context_->loop);
 }
 
+void StripeClient::set_link(qos::LinkMonitor* link) { context_->congestion.set_link(link); }
+
 std::unique_ptr<PacedStripeStore> StripeClient::open_store(VolumeId volume_id, Epoch epoch) {
   const auto pacer = std::make_shared<StorePacer>(context_->loop);
   pacer->set_rate({.paid_iops = kDefaultPaidIops, .weight = kDefaultPaidIops});

@@ -8,6 +8,10 @@
 #include "io/loop/event_loop.h"
 #include "rpc/rpc_client.h"
 
+namespace twinblk::qos {
+class LinkMonitor;
+}
+
 namespace twinblk::stripe {
 
 class StorePacer;
@@ -36,6 +40,8 @@ class StripeClient {
 
   // Divides the thread's time among the stores by their paid rates. Call it before opening one.
   void enable_slice_scheduler();
+  // Applies the price of the host's link to the stores. `link` may be null, and outlives them.
+  void set_link(qos::LinkMonitor* link);
 
   // It sends nothing. With epoch zero the store is read-only. On a host, the caller obtains the
   // volume's capability. The caller also starts the directory, with read_current_groups().

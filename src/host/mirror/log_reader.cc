@@ -8,6 +8,7 @@
 #include "base/probe.h"
 #include "host/mirror/record_messages.h"
 #include "metadata/lease/lease_transitions.h"
+#include "qos/link/link_monitor.h"
 
 namespace twinblk {
 namespace {
@@ -247,7 +248,7 @@ Future<Result<BlockData>> LogReader::read_blocks(Sequence sequence, BlockRange r
 }
 
 Future<Status> LogReader::copy_records(Epoch epoch, SequenceSet sequences, std::string host,
-                                       const Sequence& trim_sequence) {
+                                       const Sequence& trim_sequence, qos::LinkMonitor* link) {
   for (auto interval = sequences.rbegin(); interval != sequences.rend(); ++interval) {
     Sequence last{boost::icl::last(*interval)};
     while (true) {
@@ -256,7 +257,7 @@ Future<Status> LogReader::copy_records(Epoch epoch, SequenceSet sequences, std::
         break;
       }
       const SequenceRange batch{last - std::min(kCopyBatchRecords, last - start) + 1, last};
-      const Status status = co_await copy_range(epoch, batch, host);
+      const Status status = co_await copy_range(epoch, batch, host, link);
       CO_RETURN_IF_ERROR(status);
       last = batch.first - 1;
     }
@@ -264,7 +265,8 @@ Future<Status> LogReader::copy_records(Epoch epoch, SequenceSet sequences, std::
   co_return Status();
 }
 
-Future<Status> LogReader::copy_range(Epoch epoch, SequenceRange range, const std::string& host) {
+Future<Status> LogReader::copy_range(Epoch epoch, SequenceRange range, const std::string& host,
+                                     qos::LinkMonitor* link) {
   std::deque<std::pair<std::uint64_t, Future<Status>>> in_flight;
   std::uint64_t in_flight_bytes = 0;
   std::deque<RecordHeader> headers;
@@ -279,6 +281,9 @@ Future<Status> LogReader::copy_range(Epoch epoch, SequenceRange range, const std
       CO_RETURN_IF_ERROR(listed);
       headers.assign(listed->begin(), listed->end());
     } else {
+      if (link != nullptr && !headers.front().is_zero) {
+        co_await link->admit_repair(headers.front().range.get_size_bytes());
+      }
       const RecordKey key{client_.get_volume_id(), epoch, range.first};
       in_flight_bytes += headers.front().get_cost_bytes();
       in_flight.emplace_back(headers.front().get_cost_bytes(),

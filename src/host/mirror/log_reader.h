@@ -12,6 +12,10 @@
 
 namespace twinblk {
 
+namespace qos {
+class LinkMonitor;
+}
+
 // Reads a volume's records from whichever copy has them, preferring the local one and those that
 // have not failed recently. Each method tries every copy once. It fails with kCorruption if every
 // copy reports a device error or corruption, and with kUnavailable otherwise. Calls wait
@@ -36,8 +40,9 @@ class LogReader {
   }
   // Copies these records of one fragment to `host`, newest first, because destage removes the
   // oldest meanwhile. Records at or below `trim_sequence`, which may rise, are skipped.
+  // With `link`, it keeps to the share of re-mirroring while that link is saturated.
   Future<Status> copy_records(Epoch epoch, SequenceSet sequences, std::string host,
-                              const Sequence& trim_sequence);
+                              const Sequence& trim_sequence, qos::LinkMonitor* link = nullptr);
   // The data that copy_records() has stored since the previous call.
   std::uint64_t take_copied_bytes() { return std::exchange(copied_bytes_, 0); }
 
@@ -67,7 +72,8 @@ class LogReader {
   Future<Result<BlockData>> wait_for_local_read(Sequence sequence, BlockRange range,
                                                 Future<Result<BlockData>> read,
                                                 Semaphore::Permit permit);
-  Future<Status> copy_range(Epoch epoch, SequenceRange range, const std::string& host);
+  Future<Status> copy_range(Epoch epoch, SequenceRange range, const std::string& host,
+                            qos::LinkMonitor* link);
   Future<Status> copy_record(RecordKey key, RecordHeader header, const std::string& host);
 
   const CopyClient& client_;

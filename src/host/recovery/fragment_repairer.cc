@@ -368,7 +368,7 @@ Future<Status> FragmentRepairer::complete_copies(const proto::Fragment& fragment
   for (const auto& [host, report] : reports) {
     const Status status = co_await scope_.log_reader.copy_records(
         Epoch{fragment.epoch()}, find_missing_records(fragment, committed, report), host,
-        index_.get_destaged_sequence());
+        index_.get_destaged_sequence(), &scope_.context.link);
     const std::uint64_t copied_bytes = scope_.log_reader.take_copied_bytes();
     statistics_.remirrored_bytes += copied_bytes;
     // The next attempt continues after any progress, since another host would start from zero.

@@ -47,6 +47,7 @@ AttachedVolume::AttachedVolume(ShardContext& context, VolumeMetadata& metadata,
                  return metadata_.get_keys().decrypt_extents(std::vector{std::move(extent)});
                }}),
       rate_updates_(follow_rate()) {
+  admission_.get_link_share().set_monitor(&context.link);
   admission_.join_shard(
       context.cpu_monitor, [this] { return tracker_.count_pending_requests(); },
       [this] { commit_queue_.notify_progress(); });
@@ -261,6 +262,7 @@ Future<Result<std::vector<BlockRange>>> AttachedVolume::find_allocated_ranges_fo
 Future<> AttachedVolume::follow_rate() {
   while (true) {
     const VolumeRate rate = metadata_.get_rate();
+    admission_.get_link_share().set_rate(rate.paid_iops, rate.weight);
     if (admission_.set_rate(rate.paid_iops, rate.limit_iops)) {
       commit_queue_.notify_progress();
     }

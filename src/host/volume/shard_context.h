@@ -15,6 +15,10 @@
 
 namespace twinblk {
 
+namespace qos {
+class LinkMonitor;
+}
+
 struct VolumeStatistics {
   ReadStatistics reads;
   std::uint64_t write_bytes = 0;
@@ -42,6 +46,7 @@ struct ShardContext {
   ImageCache& image_cache;
   ExportFactory& export_factory;
   RequestMonitor& monitor;
+  qos::LinkMonitor& link;
   std::uint64_t machine_generation = 0;
   std::uint64_t dirty_limit_bytes = 0;  // Of the budgets of the volumes that it owns.
   std::uint64_t recent_data_bytes = 0;  // In use; see HostOptions.

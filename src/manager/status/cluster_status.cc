@@ -200,6 +200,15 @@ void add_volumes(const MetadataCache& cache, const FleetSurvey& survey, const St
     if (std::ranges::count(health.holder_report.throttle_reasons(), "backend_latency") > 0) {
       unserved_write_iops += volume.paid_iops();
     }
+    if (std::ranges::count(health.holder_report.throttle_reasons(), "link_oversubscribed") > 0 &&
+        !volume.attachment().host().empty() &&
+        oversubscribed_hosts.insert(volume.attachment().host()).second) {
+      status.add_warnings(fmt::format(
+          "the network link of host {} is saturated: its data waits on the way to most peers, so "
+          "all its volumes get the same part of their paid rates; check the link, or move volumes "
+          "to other hosts",
+          volume.attachment().host()));
+    }
     if (std::ranges::count(health.holder_report.throttle_reasons(), "host_oversubscribed") > 0 &&
         oversubscribed_hosts.insert(volume.attachment().host()).second) {
       status.add_warnings(fmt::format(

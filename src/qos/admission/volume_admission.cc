@@ -89,6 +89,7 @@ std::uint64_t VolumeAdmission::record_read_arrival(std::uint64_t size_bytes, Tim
 void VolumeAdmission::record_read_completion(std::uint64_t size_bytes, TimePoint now) {
   record_delivery(static_cast<double>(count_paid_ios(size_bytes)), now);
   pacer_.record_read(count_paid_ios(size_bytes), now);
+  link_share_.record_read(static_cast<double>(count_paid_ios(size_bytes)), now);
 }
 
 std::optional<VolumeAdmission::Delay> VolumeAdmission::try_admit_write(
@@ -101,6 +102,10 @@ std::optional<VolumeAdmission::Delay> VolumeAdmission::try_admit_write(
   if (const TimePoint start_time = limiter_->get_start_time(write.limit_position);
       start_time > now) {
     return Delay{record_limit_delay(start_time), start_time};
+  }
+  if (const TimePoint start_time = link_share_.find_write_time(now); start_time > now) {
+    share_.clear_delay(/*is_write=*/true);
+    return Delay{Reason::kFairShare, start_time};
   }
   const auto io_count = static_cast<double>(count_paid_ios(write.data_bytes));
   const WritePacer::Write paced_write{io_count / static_cast<double>(write.record_count),
@@ -121,6 +126,7 @@ std::optional<VolumeAdmission::Delay> VolumeAdmission::try_admit_write(
   budget_delay_time_ = std::min(budget_delay_time_, now);
   pacer_.record_admission(paced_write, *time, now);
   share_.record_admission(write.data_bytes, now);
+  link_share_.record_write(paced_write.paid_io_count, write.data_bytes, now);
   if (!write.has_waited) {
     share_.clear_delay(/*is_write=*/true);
   }
@@ -162,6 +168,9 @@ void VolumeAdmission::fill_report(proto::VolumeReport& report) const {
   }
   if (budget_delay_time_ > now - kThrottlingReportPeriod) {
     report.add_throttle_reasons("dirty_budget");
+  }
+  if (const char* reason = link_share_.find_throttle_reason(now - kThrottlingReportPeriod, now)) {
+    report.add_throttle_reasons(reason);
   }
   if (shard_ != nullptr && shard_->is_oversubscribed()) {
     report.add_throttle_reasons("host_oversubscribed");

@@ -11,6 +11,7 @@
 #include "qos/admission/fair_share.h"
 #include "qos/admission/read_window.h"
 #include "qos/admission/shard_monitor.h"
+#include "qos/link/link_share.h"
 
 namespace twinblk {
 
@@ -19,8 +20,8 @@ inline constexpr Duration kThrottlingReportPeriod = std::chrono::seconds(1);
 
 // Decides when the guest requests of one attachment may start, and reports why they waited. Its
 // mechanisms are the limit of the operator or the ShardMonitor (RateLimiter), the share of the
-// copies' shards (FairShare) and the dirty budget (WritePacer). A request that none of them delays
-// allocates nothing.
+// copies' shards (FairShare), that of the link (LinkShare) and the dirty budget (WritePacer). A
+// request that none of them delays allocates nothing.
 class VolumeAdmission {
  public:
   enum class Reason : std::uint8_t { kLimit, kFairShare, kDirtyBudget };
@@ -44,6 +45,7 @@ class VolumeAdmission {
                   std::function<void()> on_limit_change);
   // Returns true if either changed. Waiting writes must then be tried again.
   bool set_rate(std::uint64_t paid_iops, std::uint64_t limit_iops);
+  qos::LinkShare& get_link_share() { return link_share_; }
   // The exchange with a copy's WindowAllocator, in each lease renewal.
   proto::Activity get_activity(bool is_local_copy) const {
     return share_.get_activity(is_local_copy, loop_.get_time());
@@ -101,6 +103,7 @@ class VolumeAdmission {
   std::shared_ptr<RateLimiter> limiter_ = std::make_shared<RateLimiter>();
   FairShare share_;
   ReadWindow read_window_{loop_, share_};
+  qos::LinkShare link_share_;
   WritePacer pacer_;
   qos::RateMeter delivery_meter_{std::chrono::seconds(1)};
   qos::RateMeter recent_delivery_meter_{kOverheadTimeConstant};

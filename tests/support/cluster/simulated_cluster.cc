@@ -18,6 +18,7 @@
 #include "metadata/cluster_binding.h"
 #include "metadata/incarnation.h"
 #include "proto/stripe_unit.pb.h"
+#include "qos/link/link_monitor.h"
 #include "rpc/frame.h"
 #include "support/cluster/simulated_journal_file.h"
 #include "support/simulator/simulated_channel.h"
@@ -148,6 +149,10 @@ struct NodeProcess final : ExportFactory {
     return device;
   }
 
+  qos::LinkMonitor& create_link_monitor() {
+    return link_monitors.emplace_back(loop, link_scheduler, read_simulated_send_queue);
+  }
+
   static Future<> stop_host_shard(HostShard& shard, bool is_announced) {
     if (is_announced) {
       co_await shard.announce_stop();
@@ -183,6 +188,8 @@ struct NodeProcess final : ExportFactory {
   std::vector<std::unique_ptr<SimulatedDevice>> foreign_devices;
   std::vector<std::unique_ptr<ClusterBinding>> labels;
   std::vector<std::unique_ptr<JournalFile>> journal_files;
+  qos::LinkScheduler link_scheduler;
+  std::list<qos::LinkMonitor> link_monitors;                  // One for each shard and back thread.
   std::vector<std::shared_ptr<HostBackend>> shared_backends;  // By back thread.
   std::optional<ThreadAssignment> thread_assignment;
   std::vector<std::unique_ptr<HostBackend>> backends;
@@ -491,9 +498,14 @@ Future<Status> SimulatedCluster::start_host_shard(SimulatedNode& node, ShardOpti
   for (std::uint32_t index = 0; index < thread_count; ++index) {
     if (index == process.shared_backends.size()) {
       const StripeClusterOptions& stripes = options_.stripes;
+      qos::LinkMonitor& link = process.create_link_monitor();
       process.shared_backends.push_back(connect_to_backend(
-          process.loop, backend_filters_[node.name].wrap_network(process.network),
-          manager_endpoints_, {stripes.map_memory_bytes, stripes.stripe_data_page_count}));
+          process.loop,
+          backend_filters_[node.name].wrap_network(link.wrap_network(process.network)),
+          manager_endpoints_,
+          {.map_memory_bytes = stripes.map_memory_bytes,
+           .stripe_data_page_count = stripes.stripe_data_page_count,
+           .link = &link}));
     }
     links.push_back(
         {std::make_unique<SimulatedChannel>(process.loop), process.shared_backends[index].get()});
@@ -512,7 +524,7 @@ Future<Status> SimulatedCluster::start_host_shard(SimulatedNode& node, ShardOpti
   }
   auto startup = twinblk::start_host_shard(process.loop, process.network,
                                            process.select_device(node, shard.shard_index), backend,
-                                           process, options);
+                                           process, process.create_link_monitor(), options);
   Result<std::unique_ptr<HostShard>> host = co_await startup;
   CO_RETURN_IF_ERROR(host);
   process.rejections.push_back(record_rejection(node, **host));

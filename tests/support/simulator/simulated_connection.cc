@@ -21,10 +21,24 @@ class SimulatedStream final : public Stream {
   }
   bool is_peer_closed() const override { return connection_->sides_[side_].is_peer_closed; }
 
+  // Acknowledgements take no time.
+  SendQueueState read_send_queue() const {
+    constexpr std::uint64_t kSegmentBytes = 1448;
+    const SimulatedConnection::Side& side = connection_->sides_[side_];
+    return {.acknowledged_bytes = side.delivered_bytes,
+            .pending_bytes = side.transmitted_bytes - side.delivered_bytes,
+            .segment_bytes = kSegmentBytes,
+            .min_round_trip = side.transmitted_bytes > 0 ? side.min_latency : Duration()};
+  }
+
  private:
   std::shared_ptr<SimulatedConnection> connection_;
   std::size_t side_;
 };
+
+std::optional<SendQueueState> read_simulated_send_queue(const Stream& stream) {
+  return dynamic_cast<const SimulatedStream&>(stream).read_send_queue();
+}
 
 SimulatedConnection::SimulatedConnection(SimulatedFabric& fabric, Party client, Party server)
     : fabric_(fabric) {
@@ -98,11 +112,14 @@ void SimulatedConnection::append_segment(std::size_t side, BufferList data, bool
   if (is_reset_) {
     return;
   }
-  const Duration latency =
-      fabric_.generate_latency(sides_[side].send_random, get_node_name(side),
-                               get_node_name(1 - side)) +
-      fabric_.reserve_links(*sides_[side].link, *sides_[1 - side].link, get_total_size(data));
-  sides_[side].in_flight.push_back(
+  Side& sender = sides_[side];
+  const std::size_t size_bytes = get_total_size(data);
+  Duration latency =
+      fabric_.generate_latency(sender.send_random, get_node_name(side), get_node_name(1 - side));
+  sender.min_latency = std::min(sender.min_latency, latency);
+  sender.transmitted_bytes += size_bytes;
+  latency += fabric_.reserve_links(*sender.link, *sides_[1 - side].link, size_bytes);
+  sender.in_flight.push_back(
       {fabric_.simulator_.get_elapsed_time() + latency, std::move(data), is_end_of_stream});
   schedule_arrival(side);
 }
@@ -129,6 +146,7 @@ void SimulatedConnection::deliver_segments(std::size_t side) {
   while (!sender.in_flight.empty() &&
          sender.in_flight.front().arrival_time <= fabric_.simulator_.get_elapsed_time()) {
     Segment& segment = sender.in_flight.front();
+    sender.delivered_bytes += get_total_size(segment.data);
     std::ranges::move(segment.data, std::back_inserter(receiver.unread));
     receiver.is_peer_closed |= segment.is_end_of_stream;
     sender.in_flight.pop_front();

@@ -55,7 +55,10 @@ class SimulatedConnection : public std::enable_shared_from_this<SimulatedConnect
     std::list<Buffer> unsent;
     std::size_t unsent_bytes = 0;
     std::size_t window_used_bytes = 0;  // Sent by this side and not yet read by the peer.
-    std::list<Segment> in_flight;       // Sent by this side.
+    std::uint64_t transmitted_bytes = 0;
+    std::uint64_t delivered_bytes = 0;
+    Duration min_latency = Duration::max();
+    std::list<Segment> in_flight;  // Sent by this side.
     std::list<Buffer> unread;
     Promise<Result<Buffer>> receiver;
     std::vector<SendWaiter> send_waiters;

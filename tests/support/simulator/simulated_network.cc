@@ -180,17 +180,25 @@ Duration SimulatedFabric::reserve_links(SimulatedLink& source, SimulatedLink& de
   };
   const Duration now = simulator_.get_elapsed_time();
   Duration queue_delay{};
-  for (SimulatedLink::Direction* direction : {&source.outgoing, &destination.incoming}) {
+  Duration fifo_delay{};
+  for (const auto& [link, direction] :
+       {std::pair(&source, &source.outgoing), {&destination, &destination.incoming}}) {
+    direction->total_bytes += size_bytes;
+    if (const std::uint64_t rate = link->fifo_bytes_per_second; rate != 0) {
+      direction->busy_end_time =
+          std::max(now, direction->busy_end_time) + Duration(size_bytes * std::nano::den / rate);
+      fifo_delay = std::max(fifo_delay, direction->busy_end_time - now);
+      continue;
+    }
     const Duration start_time = std::max(now, direction->busy_end_time);
     queue_delay = std::max(queue_delay, start_time - now);
     direction->busy_end_time = start_time + get_transfer_time(size_bytes);
-    direction->total_bytes += size_bytes;
   }
   source.bytes_to_metered_nodes += destination.is_metered ? size_bytes : 0;
   if (size_bytes < kBurstBytes) {
     queue_delay = std::min(queue_delay, get_transfer_time(kBurstBytes));
   }
-  return queue_delay + get_transfer_time(size_bytes);
+  return std::max(queue_delay + get_transfer_time(size_bytes), fifo_delay);
 }
 
 void SimulatedFabric::send_packet(std::string source, std::string destination, Duration delay,

@@ -8,7 +8,7 @@
 #include <utility>
 #include <vector>
 
-#include "io/net/network.h"
+#include "io/net/send_queue.h"
 #include "support/simulator/simulator.h"
 
 namespace twinblk {
@@ -44,6 +44,9 @@ struct SimulatedLink {
 
   Direction outgoing;
   Direction incoming;
+  // If not zero, it replaces SimulatedNetworkOptions::link_bytes_per_second, and small segments
+  // wait for all earlier ones too, as in a shaper or a switch.
+  std::uint64_t fifo_bytes_per_second = 0;
   bool is_metered = false;
   std::uint64_t bytes_to_metered_nodes = 0;  // A part of outgoing.total_bytes.
   std::size_t open_connection_count = 0;
@@ -65,6 +68,9 @@ class SimulatedFabric {
   const NetworkCounters& get_counters() const { return counters_; }
   const SimulatedLink& get_link(const std::string& node) { return links_[node]; }
   void set_metered(const std::string& node) { links_[node].is_metered = true; }
+  void set_fifo_rate(const std::string& node, std::uint64_t bytes_per_second) {
+    links_[node].fifo_bytes_per_second = bytes_per_second;
+  }
 
   // A one-way partition: holds what `source` sends to `destination`, and new connections.
   void set_link_blocked(const std::string& source, const std::string& destination, bool is_blocked);
@@ -157,5 +163,8 @@ class SimulatedNetwork final : public Network {
   PeerIdentity identity_;
   std::string machine_;
 };
+
+// Like read_tcp_send_queue(), for a stream of a SimulatedNetwork.
+std::optional<SendQueueState> read_simulated_send_queue(const Stream& stream);
 
 }  // namespace twinblk

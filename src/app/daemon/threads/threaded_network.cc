@@ -47,6 +47,7 @@ class ThreadedStream final : public Stream {
     Result<PeerIdentity> peer = co_await attempt;
     CO_RETURN_IF_ERROR(peer);
     peer_ = *std::move(peer);
+    descriptor_ = (*connection_.get_slot())->stream->get_descriptor();
     co_return Status();
   }
 
@@ -78,6 +79,7 @@ class ThreadedStream final : public Stream {
 
   // Only servers ask, and receive() reports the end of the stream.
   bool is_peer_closed() const override { return false; }
+  int get_descriptor() const override { return descriptor_; }
 
  private:
   Future<> follow_progress() {
@@ -94,6 +96,7 @@ class ThreadedStream final : public Stream {
   WorkerThread& worker_;
   WorkerObject<std::optional<Connection>> connection_;
   PeerIdentity peer_;
+  int descriptor_ = -1;  // It stays open until `connection_` is destroyed.
   std::uint64_t queued_bytes_ = 0;
   std::uint64_t sent_bytes_ = 0;
   Condition progress_;

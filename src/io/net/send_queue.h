@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "io/net/network.h"
+
+namespace twinblk {
+
+// The transport's view of what one connection has sent. It depends on neither process's CPU time.
+struct SendQueueState {
+  std::uint64_t acknowledged_bytes = 0;  // Since the connection began.
+  // In the network, or waiting for it. Bytes that wait for the peer to read are excluded.
+  std::uint64_t pending_bytes = 0;
+  // The peer may delay the acknowledgement of this many bytes until its application answers.
+  std::uint64_t segment_bytes = 0;
+  Duration min_round_trip{};
+};
+
+// Makes one system call. Returns nothing unless `stream` has a TCP socket.
+std::optional<SendQueueState> read_tcp_send_queue(const Stream& stream);
+
+}  // namespace twinblk

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "io/loop/event_loop.h"
+#include "io/net/send_queue.h"
+#include "qos/link/link_scheduler.h"
+
+namespace twinblk::qos {
+
+// One thread's access to its host's LinkScheduler. It measures how long the data of the thread's
+// connections stays in the network, in samples that are rare until the link has a queue. It delays
+// no data itself, and has no timer while nothing is sent.
+class LinkMonitor {
+ public:
+  using SendQueueReader = std::optional<SendQueueState> (*)(const Stream& stream);
+
+  LinkMonitor(EventLoop& loop, LinkScheduler& scheduler,
+              SendQueueReader read_send_queue = read_tcp_send_queue);
+  LinkMonitor(const LinkMonitor&) = delete;
+  LinkMonitor& operator=(const LinkMonitor&) = delete;
+  ~LinkMonitor();
+
+  // Returns a network whose outgoing connections are measured. `network` outlives this object,
+  // which outlives those connections.
+  Network& wrap_network(Network& network);
+
+  LinkScheduler& get_scheduler() const { return scheduler_; }
+  // Call it for each paced request, so that the controller knows the effect of its price.
+  void record_request(double cost, const RequestTag& tag, TimePoint now) {
+    if (scheduler_.is_measuring(now)) [[unlikely]] {
+      traffic_.add_request(cost, tag);
+      start_measurement();
+    }
+  }
+  // Completes when re-mirroring may send `size_bytes`.
+  Future<> admit_repair(std::uint64_t size_bytes);
+
+ private:
+  class MonitoredNetwork;
+  class MonitoredStream;
+
+  void start_measurement();
+  Future<> measure_while_sending();
+  // Returns the result of LinkScheduler::record_measurement().
+  bool sample_streams(TimePoint previous_time, TimePoint now);
+
+  EventLoop& loop_;
+  LinkScheduler& scheduler_;
+  SendQueueReader read_send_queue_;
+  std::vector<std::unique_ptr<Network>> networks_;
+  std::vector<MonitoredStream*> sampled_streams_;
+  bool is_paused_ = false;
+  LinkTraffic traffic_;  // Since the latest sample.
+  Future<> measurement_;
+};
+
+}  // namespace twinblk::qos
