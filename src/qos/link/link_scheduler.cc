@@ -16,6 +16,8 @@ constexpr Duration kMeasurementDuration = 200ms;
 // No thread measures a link that carries nothing.
 constexpr Duration kPriceLifetime = 5s;
 constexpr double kBurstSeconds = 0.004;
+// The next round of destage would otherwise fill the queue before a price takes effect.
+constexpr Duration kBurstLifetime = 1min;
 constexpr Duration kMaxRepairDebt = 1s;
 
 }  // namespace
@@ -68,6 +70,7 @@ void LinkScheduler::finish_interval(TimePoint now) {
     published_.reservation_divisor = congestion.reservation_divisor;
     published_.burst_bytes =
         static_cast<std::uint64_t>(kBurstSeconds * controller_.get_bytes_per_second());
+    published_.burst_expiry = now + kBurstLifetime;
     published_.price_expiry = now + kPriceLifetime;
   } else if (now < load(published_.price_expiry)) {
     published_.price_expiry = TimePoint::min();

@@ -43,7 +43,7 @@ class LinkScheduler {
   }
   // The most bulk data that a volume should send at once.
   std::uint64_t get_burst_bytes(TimePoint now) const {
-    return now < load(published_.price_expiry) ? load(published_.burst_bytes) : UINT64_MAX;
+    return now < load(published_.burst_expiry) ? load(published_.burst_bytes) : UINT64_MAX;
   }
 
   // Charges the share of re-mirroring, and returns the time at which the transfer may start.
@@ -60,6 +60,7 @@ class LinkScheduler {
   struct alignas(64) Published {
     std::atomic<TimePoint> measurement_expiry = TimePoint::min();
     std::atomic<TimePoint> price_expiry = TimePoint::min();
+    std::atomic<TimePoint> burst_expiry = TimePoint::min();
     std::atomic<double> price = 0;
     std::atomic<double> reservation_divisor = 1;
     std::atomic<std::uint64_t> burst_bytes = 0;

@@ -142,6 +142,19 @@ TEST_F(LinkRateTest, SpareCapacityFollowsWeights) {
   expect_at_least("worst_window", find_worst_window(volumes, interval), 0.9);
 }
 
+TEST_F(LinkRateTest, HeavyWriterThatStartsLeavesThePaidRates) {
+  start_cluster();
+  add_volume(300);
+  add_volume(100);
+  offer_paid_rates();
+  LoadedVolume& heavy = scenario->add_volume("host0", 512 * kMiB, 50, 0);
+  get_fabric().set_fifo_rate("host0", kLinkBytesPerSecond);
+  const Duration start_time = scenario->run_for(2s).end_time;
+  heavy.load = {.request_bytes = 256 * kKiB, .write_fraction = 1, .queue_depth = 16};
+  const TimeInterval interval = measure_link("link", kLinkBytesPerSecond, 2s);
+  expect_at_least("worst_window", find_worst_window(volumes, {start_time, interval.end_time}), 0.9);
+}
+
 TEST_F(LinkRateTest, SlowLinkOfOneStorageNodeLowersNoReservation) {
   start_cluster();
   add_volume(400);
@@ -172,7 +185,7 @@ TEST_F(LinkRateTest, BystandersKeepTheirRatesDuringRemirroring) {
   options.max_shard_count = 1;
   options.destage_delay = 1min;
   start_cluster();
-  const LoadedVolume& dirty = scenario->add_volume("host0", 64 * kMiB, 500);
+  const LoadedVolume& dirty = scenario->add_volume("host0", 64 * kMiB, 100);
   SimulatedCluster& cluster = scenario->get_cluster();
   SimulatedNode& mirror =
       *std::ranges::max(cluster.list_nodes(NodeType::kHost), {}, [this](SimulatedNode* node) {

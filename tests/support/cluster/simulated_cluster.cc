@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <list>
 
 #include "backend/api/threaded_backend.h"
 #include "backend/attachment/host_backend.h"
