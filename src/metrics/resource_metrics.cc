@@ -7,10 +7,10 @@ namespace twinblk {
 namespace {
 
 void add_link_metrics(MetricSet& metrics, const qos::LinkStatus& link) {
-  metrics.add_value({"host_link_saturated", "1 while the link is divided among the volumes."},
-                    link.congestion.price > 0);
+  metrics.add_value({"host_link_saturated", "1 if the link was full in the last second."},
+                    link.is_saturated);
   metrics.add_value({"host_link_paid_rate_ratio", "The part of the paid rates that fits the link."},
-                    1 / link.congestion.reservation_divisor);
+                    1 / link.reservation_divisor);
   metrics.add_value({"host_link_queue_seconds", "Queueing delay towards the median peer."},
                     qos::to_seconds(link.queue_delay));
   metrics.add_value({"host_link_bytes_per_second", "Measured rate of the link while saturated."},

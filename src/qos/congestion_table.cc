@@ -67,6 +67,13 @@ RequestTag CongestionTable::complete_tag(std::uint32_t shard_id, double cost, Re
   return tag;
 }
 
+void CongestionTable::set_link(LinkMonitor* link) {
+  link_ = link;
+  if (link != nullptr) {
+    link->hold_bulk_data();  // Only destage and maintenance send blocks to the shards.
+  }
+}
+
 Congestion CongestionTable::get_link_congestion(TimePoint now) const {
   return link_ != nullptr ? link_->get_scheduler().get_congestion(now) : Congestion();
 }

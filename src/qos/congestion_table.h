@@ -26,8 +26,8 @@ class CongestionTable {
 
   explicit CongestionTable(EventLoop& loop) : path_(loop) {}
 
-  // It outlives this object.
-  void set_link(LinkMonitor* link) { link_ = link; }
+  // The monitor of the connections to the shards, or null. It outlives this object.
+  void set_link(LinkMonitor* link);
   Congestion get_link_congestion(TimePoint now) const;
   // See LinkScheduler::get_burst_bytes().
   std::uint64_t get_burst_bytes(TimePoint now) const;

@@ -1,6 +1,5 @@
 #include "qos/link/link_controller.h"
 
-#include <cstdlib>
 #include <utility>
 
 #include "base/probe.h"
@@ -10,29 +9,42 @@ namespace {
 
 using namespace std::chrono_literals;
 
-double T(const char* name, double value) { const char* text = getenv(name); return text ? atof(text) : value; }
-// The queue absorbs the gaps between the pacers' bursts, so a shorter one leaves the link idle.
-const double kTargetSeconds = T("L_TARGET", 0.012);
+// The backlog fills the gaps between the pacers' bursts, so a shorter one leaves the link idle.
+constexpr double kTargetSeconds = 0.03;
 // The target grows with this power of the divisor. Hosts that share a queue then reach one divisor.
-const double kTargetExponent = T("L_EXP", 0.3);
-// Relative changes of the rate: for each second that the delay grows, and each second for each
-// second of delay above the target.
-const double kProportionalGain = T("L_P", 5);
-const double kIntegralGain = T("L_I", 20);
-// After t seconds without a long queue, the rates also grow by this times t each second.
-const double kGrowthAcceleration = T("L_ACC", 1);
-const double kMaxChange = T("L_MAX", 0.1);
+constexpr double kTargetExponent = 0.4;
+// Data beyond the window delays small writes, unlike held data, and so counts this many times.
+constexpr double kExcessFactor = 2;
+// A longer backlog lowers the rates no faster, or they would fall far below the link's rate.
+constexpr double kMaxBacklogSeconds = 0.2;
+constexpr double kSmoothingSeconds = 0.06;
+
+// Relative changes of the rates: for each second that the backlog grows, and each second for each
+// second of backlog above the target.
+constexpr double kProportionalGain = 3;
+constexpr double kIntegralGain = 10;
+// After t seconds below the target, the rates also grow by this times t each second.
+constexpr double kGrowthAcceleration = 2;
+constexpr double kMaxChange = 0.3;
+// Re-mirroring gives way this much faster than it grows.
+constexpr double kRepairReductionFactor = 3;
+
+// Spare traffic and destage that catches up leave a backlog, which the dirty budgets cover. It
+// lowers the reservations after this time, or kUrgentOverloadFactor times sooner if the guests' own
+// data exceeds twice the window. The time is forgotten as fast.
+constexpr double kMinOverloadSeconds = 1;
+constexpr double kUrgentOverloadFactor = 3;
+
+// The paced share divides the gain. With a short memory it follows the backlog, and so biases it.
+constexpr double kTrafficMemorySeconds = 0.7;
 constexpr double kMinPacedShare = 0.3;
 constexpr Duration kMaxInterval = 100ms;
-constexpr double kTrafficMemorySeconds = 0.1;
-// A shorter queue is a burst on a link that has room for it.
-constexpr Duration kActivationDelay = 100ms;
-// Outlasts the gaps between rounds of destage, so that the next one starts paced.
-constexpr Duration kActiveDuration = 5s;
-// Draining a queue of this host's does not lower the delivered rate. If that has fallen to this
-// fraction, the delay has another cause: a longer route, or other senders.
-constexpr double kForeignDelayRateFraction = 0.6;
-constexpr Duration kBaseDelayLifetime = 30s;
+// A queue is a burst on a link that has room for it, unless it lasts this long. One of twice the
+// window's target needs only the second duration.
+constexpr Duration kActivationDuration = 100ms;
+constexpr Duration kFastActivationDuration = 40ms;
+// Outlasts the gaps between rounds of destage, so that the next one starts within the window.
+constexpr Duration kActiveDuration = 15s;
 
 }  // namespace
 
@@ -48,7 +60,6 @@ void LinkTraffic::add_request(double request_cost, const RequestTag& tag) {
 }
 
 void LinkTraffic::add_traffic(const LinkTraffic& other) {
-  delivered_bytes += other.delivered_bytes;
   cost += other.cost;
   paced_cost += other.paced_cost;
   inverse_price_sum += other.inverse_price_sum;
@@ -64,16 +75,7 @@ Congestion LinkController::get_congestion() const {
           1 / reservation_fraction_};
 }
 
-double LinkController::get_target_seconds() const {
-  return kTargetSeconds * std::pow(reservation_fraction_, -kTargetExponent);
-}
-
-void LinkController::finish_interval(Duration delay, const LinkTraffic& traffic, TimePoint now) {
-  const Duration interval = now - std::exchange(time_, now);
-  if (interval > kMaxInterval) {
-    short_queue_time_ = now;
-  }
-  const double seconds = to_seconds(std::min(interval, kMaxInterval));
+void LinkController::record_traffic(const LinkTraffic& traffic, double seconds) {
   if (traffic.cost > 0) {
     const double decay = std::exp(-seconds / kTrafficMemorySeconds);
     for (double* sum : {&recent_traffic_.cost, &recent_traffic_.paced_cost,
@@ -83,78 +85,97 @@ void LinkController::finish_interval(Duration delay, const LinkTraffic& traffic,
     recent_traffic_.max_neutral_price *= 1 - seconds;
     recent_traffic_.add_traffic(traffic);
   }
-  delivery_meter_.record_amount(static_cast<double>(traffic.delivered_bytes), now - interval / 2);
-  update_base_delay(to_seconds(delay), now);
-  const double growth_seconds = to_seconds(delay) - base_delay_seconds_ - delay_seconds_;
-  delay_seconds_ += growth_seconds;
-  const double excess_seconds = delay_seconds_ - get_target_seconds();
-  if (excess_seconds > 0) {
-    long_queue_time_ = now;
-    const double rate = delivery_meter_.get_rate(now);
-    bytes_per_second_ = is_active_ ? std::lerp(bytes_per_second_, rate, seconds) : rate;
-  } else {
-    short_queue_time_ = now;
-    peak_bytes_per_second_ = 0;
-  }
-
-  if (!is_active_) {
-    if (now - short_queue_time_ >= kActivationDelay) {
-      activate();
-    }
-  } else if (now - long_queue_time_ > kActiveDuration) {
-    is_active_ = false;
-    reservation_fraction_ = 1;
-  } else {
-    const double change =
-        (kGrowthAcceleration * to_seconds(now - long_queue_time_) - kIntegralGain * excess_seconds) *
-            seconds -
-        kProportionalGain * growth_seconds;
-    change_rates(std::clamp(change, -kMaxChange, kMaxChange), traffic);
-  }
-  if (static const bool trace = getenv("L_TRACE"); trace && is_active_) fprintf(stderr, "LT %p %.3f delay=%.1f base=%.1f f=%.3f s=%.3f rep=%.2f rate=%.1f paced=%.2f\n", (void*)this, to_seconds(now.time_since_epoch()), delay_seconds_*1e3, base_delay_seconds_*1e3, reservation_fraction_, spare_iops_per_weight_, repair_share_, delivery_meter_.get_rate(now)/1e6, recent_traffic_.paced_cost/(recent_traffic_.cost+1e-9));
 }
 
-void LinkController::update_base_delay(double delay_seconds, TimePoint now) {
-  const double rate = delivery_meter_.get_rate(now);
-  peak_bytes_per_second_ = std::max(peak_bytes_per_second_, rate);
-  base_delay_seconds_ = now < base_delay_expiry_ ? std::min(base_delay_seconds_, delay_seconds) : 0;
-  if (is_active_ && rate < kForeignDelayRateFraction * peak_bytes_per_second_) {
-    COUNT_PROBE("qos.link_delay_is_foreign");
-    base_delay_seconds_ = delay_seconds;
-    base_delay_expiry_ = now + kBaseDelayLifetime;
+double LinkController::compute_backlog_seconds(const LinkSample& sample) const {
+  const double excess_bytes =
+      std::max(static_cast<double>(sample.pending_bytes) - window_.get_window_bytes(), 0.0);
+  const double backlog_bytes =
+      static_cast<double>(sample.held_bytes) + kExcessFactor * excess_bytes;
+  return std::min(backlog_bytes / window_.get_bytes_per_second(), kMaxBacklogSeconds);
+}
+
+void LinkController::finish_interval(const LinkSample& sample, const LinkTraffic& traffic,
+                                     TimePoint now) {
+  const Duration interval = std::min(now - std::exchange(time_, now), kMaxInterval);
+  record_traffic(traffic, to_seconds(interval));
+  window_.record_sample(sample, interval, now);
+  const Duration delay = window_.get_queue_delay();
+  if (delay < LinkWindow::kTargetDelay || interval == kMaxInterval) {
+    short_delay_time_ = now;
+  }
+  if (is_active_) {
+    change_rates(compute_change(sample, to_seconds(interval)), traffic);
+    is_active_ = now - saturation_time_ < kActiveDuration;
+  } else if (now - short_delay_time_ >= (delay >= 2 * LinkWindow::kTargetDelay
+                                             ? kFastActivationDuration
+                                             : kActivationDuration)) {
+    activate();
+    backlog_seconds_ = compute_backlog_seconds(sample);
   }
 }
 
-// A typical volume may at first add its present rate to its reservation.
+// A proportional-integral law on the backlog, for the logarithm of the rates.
+double LinkController::compute_change(const LinkSample& sample, double seconds) {
+  const double growth_seconds = (compute_backlog_seconds(sample) - backlog_seconds_) *
+                                std::min(seconds / kSmoothingSeconds, 1.0);
+  backlog_seconds_ += growth_seconds;
+  const double excess_seconds =
+      backlog_seconds_ - kTargetSeconds * std::pow(reservation_fraction_, -kTargetExponent);
+  saturation_time_ = excess_seconds > 0 ? time_ : saturation_time_;
+
+  double overload_rate = -kUrgentOverloadFactor;
+  if (excess_seconds > 0 && spare_iops_per_weight_ == 0) {
+    const bool is_urgent =
+        static_cast<double>(sample.pending_bytes) > 2 * window_.get_window_bytes();
+    overload_rate = is_urgent ? kUrgentOverloadFactor : 1;
+  }
+  overload_seconds_ =
+      std::clamp(overload_seconds_ + overload_rate * seconds, 0.0, kMinOverloadSeconds);
+
+  const double integral_rate =
+      kGrowthAcceleration * to_seconds(time_ - saturation_time_) - kIntegralGain * excess_seconds;
+  return std::clamp(integral_rate * seconds - kProportionalGain * growth_seconds, -kMaxChange,
+                    kMaxChange);
+}
+
+// A typical volume may at first add half of its present rate to its reservation.
 void LinkController::activate() {
   COUNT_PROBE("qos.link_saturated");
   is_active_ = true;
-  repair_share_ = 0.5;
+  saturation_time_ = time_;
+  window_.restart_window();
+  reservation_fraction_ = 1;
+  overload_seconds_ = 0;
+  repair_share_ = kMinRepairShare;
   spare_iops_per_weight_ =
-      recent_traffic_.cost > 0 ? recent_traffic_.inverse_price_sum / recent_traffic_.cost : 1;
+      recent_traffic_.cost > 0 ? recent_traffic_.inverse_price_sum / recent_traffic_.cost / 2 : 1;
 }
 
 // Changes the link's traffic by about the fraction `change`.
 void LinkController::change_rates(double change, const LinkTraffic& traffic) {
   const double paced_share =
       traffic.cost > 0 ? recent_traffic_.paced_cost / recent_traffic_.cost : 0;
-  const bool has_paced_volume = traffic.paced_cost > 0 || paced_share > kMinPacedShare;
+  const bool has_paced_volume = traffic.paced_cost > 0 || paced_share > 0.5;
   if (change < 0 ? repair_share_ > kMinRepairShare : !has_paced_volume) {
-    repair_share_ = std::clamp(repair_share_ + change, kMinRepairShare, 1.0);
-    if (traffic.is_repair_paced) {
+    repair_share_ = std::clamp(repair_share_ + (change < 0 ? kRepairReductionFactor : 1) * change,
+                               kMinRepairShare, 1.0);
+    if (traffic.is_repair_paced && reservation_fraction_ == 1) {
       return;
     }
   }
-  const double volume_change = change / std::max(paced_share, kMinPacedShare);
-  if (reservation_fraction_ < 1 || (spare_iops_per_weight_ == 0 && change < 0)) {
-    reservation_fraction_ = std::clamp(reservation_fraction_ * std::exp(volume_change),
-                                       1 / kMaxReservationDivisor, 1.0);
+  const double spare_change = change / std::max(paced_share, kMinPacedShare);
+  if (reservation_fraction_ < 1 || overload_seconds_ == kMinOverloadSeconds) {
+    reservation_fraction_ =
+        std::clamp(reservation_fraction_ * std::exp(change), 1 / kMaxReservationDivisor, 1.0);
+  } else if (change > 0 && overload_seconds_ > 0) {
+    return;  // The backlog is still too long for a spare share.
   } else if (has_paced_volume) {
     // The mean neutral price is the paced volumes' weight divided by their rate.
     const double mean_price = recent_traffic_.paced_price_sum / recent_traffic_.paced_cost;
-    spare_iops_per_weight_ = std::max(spare_iops_per_weight_ + volume_change / mean_price, 0.0);
+    spare_iops_per_weight_ = std::max(spare_iops_per_weight_ + spare_change / mean_price, 0.0);
   } else if (change < 0) {
-    spare_iops_per_weight_ *= std::exp(volume_change);
+    spare_iops_per_weight_ *= std::exp(spare_change);
   }
 }
 

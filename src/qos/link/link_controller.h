@@ -1,16 +1,14 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 
-#include "qos/rate_meter.h"
+#include "qos/link/link_window.h"
 #include "qos/signals.h"
 
 namespace twinblk::qos {
 
-// Sums over what a host's threads have sent.
+// Sums over the requests of a host's threads.
 struct LinkTraffic {
-  std::uint64_t delivered_bytes = 0;
   // Of the volumes' requests, in paid I/Os. The next three are sums weighted by cost.
   double cost = 0;
   double paced_cost = 0;
@@ -23,50 +21,47 @@ struct LinkTraffic {
   void add_traffic(const LinkTraffic& other);
 };
 
-// Turns the queueing delay on a host's link into a price and a divisor, as a PriceController does
-// for a drive. It needs no link rate and performs no I/O.
+// Turns the backlog of a host's link into a price and a divisor, as a PriceController does for a
+// drive. It needs no link rate and performs no I/O.
 //
 // A queue first takes back what re-mirroring has above its fixed share, then the volumes' spare
 // shares, and then the same fraction of all reservations.
 class LinkController {
  public:
-  // A shorter queue is no reason to measure more often.
-  static constexpr Duration kMinDelay = std::chrono::milliseconds(4);
   static constexpr double kMinRepairShare = 0.08;
 
-  // `delay` and `traffic` describe the time since the previous call.
-  void finish_interval(Duration delay, const LinkTraffic& traffic, TimePoint now);
+  // The arguments describe the time since the previous call.
+  void finish_interval(const LinkSample& sample, const LinkTraffic& traffic, TimePoint now);
 
+  const LinkWindow& get_window() const { return window_; }
   // False while nothing is limited. The other getters then have no meaning.
   bool is_active() const { return is_active_; }
   Congestion get_congestion() const;
-  // What the link has recently delivered while it had a queue.
-  double get_bytes_per_second() const { return bytes_per_second_; }
-  double get_repair_bytes_per_second() const { return repair_share_ * bytes_per_second_; }
-  // Without the part that this host does not cause.
-  Duration get_queue_delay() const { return to_duration(delay_seconds_); }
+  double get_repair_bytes_per_second() const {
+    return repair_share_ * window_.get_bytes_per_second();
+  }
+  // The latest time at which the link was full.
+  TimePoint get_saturation_time() const { return saturation_time_; }
 
  private:
-  void update_base_delay(double delay_seconds, TimePoint now);
+  void record_traffic(const LinkTraffic& traffic, double seconds);
   void activate();
+  double compute_backlog_seconds(const LinkSample& sample) const;
+  double compute_change(const LinkSample& sample, double seconds);
   void change_rates(double change, const LinkTraffic& traffic);
-  double get_target_seconds() const;
 
+  LinkWindow window_;
   bool is_active_ = false;
   TimePoint time_;
   double reservation_fraction_ = 1;
   double spare_iops_per_weight_ = 0;  // Zero unless the fraction is one.
   double repair_share_ = 1;
 
-  double delay_seconds_ = 0;
-  TimePoint short_queue_time_;  // The latest with a delay below the target.
-  TimePoint long_queue_time_;   // And above it.
+  double backlog_seconds_ = 0;
+  double overload_seconds_ = 0;  // The recent time with a long backlog and no spare share.
+  TimePoint short_delay_time_;   // The latest with a delay below the window's target.
+  TimePoint saturation_time_ = TimePoint::min();
   LinkTraffic recent_traffic_;  // Its sums decay.
-  RateMeter delivery_meter_{std::chrono::milliseconds(100)};
-  double bytes_per_second_ = 0;
-  double peak_bytes_per_second_ = 0;  // Since short_queue_time_.
-  double base_delay_seconds_ = 0;
-  TimePoint base_delay_expiry_;
 };
 
 }  // namespace twinblk::qos

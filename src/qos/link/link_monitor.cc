@@ -5,13 +5,15 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/synchronization.h"
+
 namespace twinblk::qos {
 namespace {
 
 using namespace std::chrono_literals;
 
 constexpr Duration kSampleInterval = 5ms;
-// Without a queue, this many samples alternate with a pause.
+// While no data is late, this many samples alternate with a pause.
 constexpr int kRoundSampleCount = 3;
 constexpr Duration kPauseDuration = 50ms;
 constexpr std::size_t kMaxSampledStreamCount = 32;
@@ -30,22 +32,47 @@ class LinkMonitor::MonitoredStream final : public Stream {
  public:
   MonitoredStream(LinkMonitor& monitor, std::unique_ptr<Stream> stream)
       : monitor_(monitor), stream_(std::move(stream)) {}
-  ~MonitoredStream() override { std::erase(monitor_.sampled_streams_, this); }
-
-  void send(Buffer data) override {
-    unsampled_bytes_ += data.get_size();
-    stream_->send(std::move(data));
-    if (!monitor_.is_paused_ && !is_sampled_ && unsampled_bytes_ >= kMinSampledBytes &&
-        monitor_.sampled_streams_.size() < kMaxSampledStreamCount) {
-      is_sampled_ = true;
-      monitor_.sampled_streams_.push_back(this);
-      monitor_.start_measurement();
-    }
+  ~MonitoredStream() override {
+    std::erase(monitor_.sampled_streams_, this);
+    std::erase_if(monitor_.held_buffers_,
+                  [this](const HeldBuffer& buffer) { return buffer.stream == this; });
+    monitor_.held_bytes_ -= held_bytes_;
   }
 
-  // Returns a lower bound of the time that the latest delivered data has spent in a queue, if any
-  // was delivered. `previous_time` is that of the monitor's previous sample.
-  std::optional<Duration> sample_delay(TimePoint previous_time, TimePoint now) {
+  void send(Buffer data) override {
+    const std::size_t size_bytes = data.get_size();
+    if (held_bytes_ > 0 || (monitor_.holds_bulk_data_ && size_bytes >= kBlockSize &&
+                            monitor_.scheduler_.has_window())) [[unlikely]] {
+      if (monitor_.held_bytes_ > 0 || size_bytes > monitor_.grant_.bulk_bytes) {
+        held_bytes_ += size_bytes;
+        monitor_.held_bytes_ += size_bytes;
+        monitor_.held_buffers_.push_back({this, std::move(data)});
+        monitor_.start_measurement();
+        return;
+      }
+      monitor_.grant_.bulk_bytes -= size_bytes;
+    }
+    transmit_buffer(std::move(data));
+  }
+
+  void release_buffer(Buffer data) {
+    held_bytes_ -= data.get_size();
+    transmit_buffer(std::move(data));
+    released_.notify_all();
+  }
+
+  std::size_t get_unsent_bytes() const override {
+    return held_bytes_ + stream_->get_unsent_bytes();
+  }
+  Future<> wait_until_sent(std::size_t limit_bytes) override {
+    return held_bytes_ == 0 ? stream_->wait_until_sent(limit_bytes)
+                            : wait_until_released(limit_bytes);
+  }
+
+  // Adds the stream's bytes to `measurement`. Returns a lower bound of the time that its latest
+  // delivered data has spent in a queue. `previous_time` is that of the monitor's previous sample.
+  std::optional<Duration> take_sample(LinkScheduler::Measurement& measurement,
+                                      TimePoint previous_time, TimePoint now) {
     const std::optional<SendQueueState> state = monitor_.read_send_queue_(*stream_);
     unsampled_bytes_ = 0;
     if (!state) {
@@ -54,29 +81,11 @@ class LinkMonitor::MonitoredStream final : public Stream {
     const std::uint64_t delivered_bytes =
         state->acknowledged_bytes - std::exchange(acknowledged_bytes_, state->acknowledged_bytes);
     if (now - std::exchange(sample_time_, now) < kMaxRateSampleGap) {
-      monitor_.traffic_.delivered_bytes += delivered_bytes;
+      measurement.delivered_bytes += delivered_bytes;
     }
     progress_time_ = delivered_bytes > 0 || markers_.empty() ? now : progress_time_;
-
-    std::optional<Duration> delay;
-    const auto first_pending = std::ranges::find_if(markers_, [&](const Marker& marker) {
-      return marker.end_offset > state->acknowledged_bytes + state->segment_bytes;
-    });
-    if (first_pending != markers_.begin()) {
-      delay = previous_time - std::prev(first_pending)->time;
-    }
-    if (first_pending != markers_.end() && delivered_bytes > 0) {
-      delay = std::max(delay.value_or(Duration()), now - first_pending->time);
-    }
-    if (markers_.empty() && state->pending_bytes == 0) {
-      delay = Duration();
-    }
-    markers_.erase(markers_.begin(), first_pending);
-    const std::uint64_t end_offset = state->acknowledged_bytes + state->pending_bytes;
-    if (state->pending_bytes > state->segment_bytes &&
-        (markers_.empty() || markers_.back().end_offset < end_offset)) {
-      markers_.push_back({end_offset, now});
-    }
+    std::optional<Duration> delay = update_markers(*state, previous_time, now);
+    measurement.backlog.pending_bytes += count_recent_bytes(*state, now);
     if (!delay) {
       return std::nullopt;
     }
@@ -85,6 +94,9 @@ class LinkMonitor::MonitoredStream final : public Stream {
 
   bool needs_sample(TimePoint now) const {
     return !markers_.empty() && now - progress_time_ < kMaxSilence;
+  }
+  bool has_late_data(TimePoint now) const {
+    return !markers_.empty() && now - markers_.front().time > 3 * kSampleInterval / 2;
   }
   void stop_sampling() {
     is_sampled_ = false;
@@ -100,10 +112,6 @@ class LinkMonitor::MonitoredStream final : public Stream {
   void set_mixed_traffic(bool has_mixed_traffic) override {
     stream_->set_mixed_traffic(has_mixed_traffic);
   }
-  std::size_t get_unsent_bytes() const override { return stream_->get_unsent_bytes(); }
-  Future<> wait_until_sent(std::size_t limit_bytes) override {
-    return stream_->wait_until_sent(limit_bytes);
-  }
   bool is_peer_closed() const override { return stream_->is_peer_closed(); }
   bool is_peer_disconnected() const override { return stream_->is_peer_disconnected(); }
   int get_descriptor() const override { return stream_->get_descriptor(); }
@@ -115,8 +123,63 @@ class LinkMonitor::MonitoredStream final : public Stream {
     TimePoint time;
   };
 
+  void transmit_buffer(Buffer data) {
+    unsampled_bytes_ += data.get_size();
+    stream_->send(std::move(data));
+    if (!monitor_.is_paused_ && !is_sampled_ && unsampled_bytes_ >= kMinSampledBytes &&
+        monitor_.sampled_streams_.size() < kMaxSampledStreamCount) {
+      is_sampled_ = true;
+      monitor_.sampled_streams_.push_back(this);
+      monitor_.start_measurement();
+    }
+  }
+
+  Future<> wait_until_released(std::size_t limit_bytes) {
+    while (held_bytes_ > 0 && get_unsent_bytes() > limit_bytes) {
+      co_await released_.wait();
+    }
+    co_await stream_->wait_until_sent(limit_bytes);
+  }
+
+  std::optional<Duration> update_markers(const SendQueueState& state, TimePoint previous_time,
+                                         TimePoint now) {
+    std::optional<Duration> delay;
+    const auto first_pending = std::ranges::find_if(markers_, [&](const Marker& marker) {
+      return marker.end_offset > state.acknowledged_bytes + state.segment_bytes;
+    });
+    if (first_pending != markers_.end() && progress_time_ == now) {
+      delay = now - first_pending->time;
+    }
+    if (first_pending != markers_.begin()) {
+      delay = std::max(delay.value_or(Duration()), previous_time - std::prev(first_pending)->time);
+    }
+    if (markers_.empty() && state.pending_bytes == 0) {
+      delay = Duration();
+    }
+    markers_.erase(markers_.begin(), first_pending);
+    const std::uint64_t end_offset = state.acknowledged_bytes + state.pending_bytes;
+    if (state.pending_bytes > state.segment_bytes &&
+        (markers_.empty() || markers_.back().end_offset < end_offset)) {
+      markers_.push_back({end_offset, now});
+    }
+    return delay;
+  }
+
+  std::uint64_t count_recent_bytes(const SendQueueState& state, TimePoint now) const {
+    std::uint64_t start_offset = state.acknowledged_bytes;
+    for (const Marker& marker : markers_) {
+      if (now - marker.time > monitor_.grant_.max_pending_age) {
+        start_offset = marker.end_offset;
+      }
+    }
+    const std::uint64_t end_offset = state.acknowledged_bytes + state.pending_bytes;
+    return markers_.empty() ? 0 : end_offset - std::min(start_offset, end_offset);
+  }
+
   LinkMonitor& monitor_;
   std::unique_ptr<Stream> stream_;
+  std::size_t held_bytes_ = 0;
+  Condition released_;
   std::uint64_t unsampled_bytes_ = 0;
   bool is_sampled_ = false;
   std::uint64_t acknowledged_bytes_ = 0;
@@ -160,7 +223,7 @@ class LinkMonitor::MonitoredNetwork final : public Network {
 LinkMonitor::LinkMonitor(EventLoop& loop, LinkScheduler& scheduler, SendQueueReader read_send_queue)
     : loop_(loop), scheduler_(scheduler), read_send_queue_(read_send_queue) {}
 
-LinkMonitor::~LinkMonitor() = default;
+LinkMonitor::~LinkMonitor() { scheduler_.remove_backlog(recorded_backlog_); }
 
 Network& LinkMonitor::wrap_network(Network& network) {
   return *networks_.emplace_back(std::make_unique<MonitoredNetwork>(*this, network));
@@ -179,29 +242,48 @@ void LinkMonitor::start_measurement() {
 }
 
 Future<> LinkMonitor::measure_while_sending() {
-  TimePoint previous_time = loop_.get_time();
-  for (int remaining_count = kRoundSampleCount; remaining_count > 0; --remaining_count) {
-    co_await loop_.sleep_for(kSampleInterval);
-    const bool has_traffic = !sampled_streams_.empty() || traffic_.cost > 0;
-    const TimePoint now = loop_.get_time();
-    const bool has_queue = sample_streams(std::exchange(previous_time, now), now);
-    if (has_queue && !has_traffic) {
-      co_return;
+  do {
+    const bool should_pause = co_await measure_round();
+    for (MonitoredStream* stream : std::exchange(sampled_streams_, {})) {
+      stream->stop_sampling();
     }
-    remaining_count = has_queue ? kRoundSampleCount : remaining_count;
-  }
-  for (MonitoredStream* stream : std::exchange(sampled_streams_, {})) {
-    stream->stop_sampling();
-  }
-  is_paused_ = true;
-  co_await loop_.sleep_for(kPauseDuration);
-  is_paused_ = false;
+    scheduler_.remove_backlog(recorded_backlog_);
+    is_paused_ = should_pause;
+    if (is_paused_) {
+      co_await loop_.sleep_for(kPauseDuration);
+      is_paused_ = false;
+    }
+  } while (held_bytes_ > 0);
 }
 
-bool LinkMonitor::sample_streams(TimePoint previous_time, TimePoint now) {
+Future<bool> LinkMonitor::measure_round() {
+  TimePoint previous_time = loop_.get_time();
+  for (int sample_count = 1;; ++sample_count) {
+    co_await loop_.sleep_for(kSampleInterval);
+    const bool has_traffic = !sampled_streams_.empty() || traffic_.cost > 0 || held_bytes_ > 0;
+    const TimePoint now = loop_.get_time();
+    sample_streams(std::exchange(previous_time, now), now);
+    release_held_buffers();
+    const auto has_late_data = [now](const MonitoredStream* stream) {
+      return stream->has_late_data(now);
+    };
+    if (scheduler_.is_measuring(now) || held_bytes_ > 0) {
+      if (!has_traffic) {
+        co_return false;
+      }
+    } else if (sample_count >= kRoundSampleCount &&
+               std::ranges::none_of(sampled_streams_, has_late_data)) {
+      co_return true;
+    }
+  }
+}
+
+void LinkMonitor::sample_streams(TimePoint previous_time, TimePoint now) {
   absl::InlinedVector<LinkScheduler::PeerDelay, kMaxSampledStreamCount> delays;
+  LinkScheduler::Measurement measurement{.traffic = std::exchange(traffic_, {}),
+                                         .backlog = {.held_bytes = held_bytes_}};
   std::erase_if(sampled_streams_, [&](MonitoredStream* stream) {
-    if (const std::optional<Duration> delay = stream->sample_delay(previous_time, now)) {
+    if (const auto delay = stream->take_sample(measurement, previous_time, now)) {
       delays.push_back({stream->get_peer().name, *delay});
     }
     const bool is_finished = !stream->needs_sample(now);
@@ -210,7 +292,26 @@ bool LinkMonitor::sample_streams(TimePoint previous_time, TimePoint now) {
     }
     return is_finished;
   });
-  return scheduler_.record_measurement(delays, std::exchange(traffic_, {}), now);
+  measurement.delays = delays;
+  grant_ = scheduler_.record_measurement(measurement, recorded_backlog_, now);
+}
+
+void LinkMonitor::release_held_buffers() {
+  if (!scheduler_.has_window()) {
+    grant_.bulk_bytes = held_bytes_;
+  }
+  while (!held_buffers_.empty() && grant_.bulk_bytes > 0) {
+    auto& [stream, data] = held_buffers_.front();
+    const std::size_t size_bytes = std::min(data.get_size(), grant_.bulk_bytes);
+    grant_.bulk_bytes -= size_bytes;
+    held_bytes_ -= size_bytes;
+    stream->release_buffer(data.get_slice(0, size_bytes));
+    if (size_bytes < data.get_size()) {
+      data = data.get_slice(size_bytes, data.get_size() - size_bytes);
+    } else {
+      held_buffers_.pop_front();
+    }
+  }
 }
 
 }  // namespace twinblk::qos

@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 constexpr Duration kInterval = 20ms;
 // Longer than a LinkMonitor's pause, so that the peers of every thread count.
 constexpr Duration kSampleLifetime = 80ms;
+// A shorter queue is no reason to measure continuously.
+constexpr Duration kMinDelay = 4ms;
 constexpr Duration kMeasurementDuration = 200ms;
 // No thread measures a link that carries nothing.
 constexpr Duration kPriceLifetime = 5s;
@@ -22,21 +24,47 @@ constexpr Duration kMaxRepairDebt = 1s;
 
 }  // namespace
 
-bool LinkScheduler::record_measurement(std::span<const PeerDelay> delays,
-                                       const LinkTraffic& traffic, TimePoint now) {
+void LinkScheduler::replace_backlog(Backlog& recorded_backlog, Backlog backlog) {
+  backlog_.pending_bytes += backlog.pending_bytes - recorded_backlog.pending_bytes;
+  backlog_.held_bytes += backlog.held_bytes - recorded_backlog.held_bytes;
+  recorded_backlog = backlog;
+}
+
+void LinkScheduler::remove_backlog(Backlog& recorded_backlog) {
   const std::lock_guard lock(mutex_);
-  for (const PeerDelay& sample : delays) {
+  replace_backlog(recorded_backlog, {});
+}
+
+LinkScheduler::Grant LinkScheduler::record_measurement(const Measurement& measurement,
+                                                       Backlog& recorded_backlog, TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  for (const PeerDelay& sample : measurement.delays) {
     auto entry = peers_.find(sample.peer_name);
     Peer& peer = entry != peers_.end() ? entry->second : peers_[std::string(sample.peer_name)];
     peer.sample_time = now;
     peer.delay_sum += sample.delay;
     ++peer.sample_count;
   }
-  traffic_.add_traffic(traffic);
+  traffic_.add_traffic(measurement.traffic);
+  delivered_bytes_ += measurement.delivered_bytes;
+  replace_backlog(recorded_backlog, measurement.backlog);
+  Grant grant{.max_pending_age = 2 * median_delay_ + LinkWindow::kTargetDelay};
+  if (controller_.is_active()) {
+    const auto [pending_bytes, held_bytes] = measurement.backlog;
+    const double free_bytes = std::max(
+        controller_.get_window().get_window_bytes() - static_cast<double>(backlog_.pending_bytes),
+        0.0);
+    // In proportion to the held bytes, as if all threads had one queue.
+    grant.bulk_bytes = static_cast<std::uint64_t>(free_bytes * static_cast<double>(held_bytes + 1) /
+                                                  static_cast<double>(backlog_.held_bytes + 1));
+    const std::uint64_t released_bytes = std::min(grant.bulk_bytes, held_bytes);
+    replace_backlog(recorded_backlog,
+                    {pending_bytes + released_bytes, held_bytes - released_bytes});
+  }
   if (now - interval_start_time_ >= kInterval) {
     finish_interval(now);
   }
-  return is_measuring(now);
+  return grant;
 }
 
 Duration LinkScheduler::compute_median_delay(TimePoint now) {
@@ -60,8 +88,11 @@ Duration LinkScheduler::compute_median_delay(TimePoint now) {
 
 void LinkScheduler::finish_interval(TimePoint now) {
   interval_start_time_ = now;
-  controller_.finish_interval(compute_median_delay(now), std::exchange(traffic_, {}), now);
-  if (controller_.is_active() || controller_.get_queue_delay() >= LinkController::kMinDelay) {
+  median_delay_ = compute_median_delay(now);
+  controller_.finish_interval({median_delay_, std::exchange(delivered_bytes_, 0),
+                               backlog_.pending_bytes, backlog_.held_bytes},
+                              std::exchange(traffic_, {}), now);
+  if (controller_.is_active() || controller_.get_window().get_queue_delay() >= kMinDelay) {
     published_.measurement_expiry = now + kMeasurementDuration;
   }
   if (controller_.is_active()) {
@@ -69,10 +100,12 @@ void LinkScheduler::finish_interval(TimePoint now) {
     published_.price = congestion.price;
     published_.reservation_divisor = congestion.reservation_divisor;
     published_.burst_bytes =
-        static_cast<std::uint64_t>(kBurstSeconds * controller_.get_bytes_per_second());
+        static_cast<std::uint64_t>(kBurstSeconds * controller_.get_window().get_bytes_per_second());
+    published_.has_window = true;
     published_.burst_expiry = now + kBurstLifetime;
     published_.price_expiry = now + kPriceLifetime;
-  } else if (now < load(published_.price_expiry)) {
+  } else if (has_window()) {
+    published_.has_window = false;
     published_.price_expiry = TimePoint::min();
   }
 }
@@ -92,8 +125,11 @@ TimePoint LinkScheduler::reserve_repair(std::uint64_t size_bytes, TimePoint now)
 
 LinkStatus LinkScheduler::get_status(TimePoint now) const {
   const std::lock_guard lock(mutex_);
-  return {get_congestion(now), is_measuring(now) ? controller_.get_queue_delay() : Duration(),
-          get_congestion(now).price > 0 ? controller_.get_bytes_per_second() : 0};
+  const LinkWindow& window = controller_.get_window();
+  const double divisor = get_congestion(now).reservation_divisor;
+  const bool is_saturated = divisor > 1 || now < controller_.get_saturation_time() + 1s;
+  return {is_saturated, divisor, is_measuring(now) ? window.get_queue_delay() : Duration(),
+          is_saturated ? window.get_bytes_per_second() : 0};
 }
 
 }  // namespace twinblk::qos

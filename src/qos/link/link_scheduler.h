@@ -14,9 +14,10 @@
 namespace twinblk::qos {
 
 struct LinkStatus {
-  Congestion congestion;  // Its price is zero unless the link is scheduled.
+  bool is_saturated = false;  // Within the last second.
+  double reservation_divisor = 1;
   Duration queue_delay{};
-  double bytes_per_second = 0;  // The same.
+  double bytes_per_second = 0;  // Zero unless it is saturated.
 };
 
 // The state of one host's link, shared by all its threads. Each reports through a LinkMonitor.
@@ -30,12 +31,33 @@ class LinkScheduler {
     Duration delay;
   };
 
-  // Returns true while the link has a queue or a price, and so needs continuous measurement.
-  bool record_measurement(std::span<const PeerDelay> delays, const LinkTraffic& traffic,
-                          TimePoint now);
+  // The bytes that one thread has in the network, and those that it holds back.
+  struct Backlog {
+    std::uint64_t pending_bytes = 0;
+    std::uint64_t held_bytes = 0;
+  };
+  struct Measurement {
+    std::span<const PeerDelay> delays;
+    std::uint64_t delivered_bytes = 0;
+    LinkTraffic traffic;
+    Backlog backlog;
+  };
+  struct Grant {
+    // The thread may send these until its next measurement. Only while the link has a window.
+    std::uint64_t bulk_bytes = 0;
+    // Older data waits for a slow or silent peer, and not for the link.
+    Duration max_pending_age = Duration::max();
+  };
 
-  // These three only load values that do not change while the link has no queue.
+  // `recorded_backlog` belongs to this object, and is the thread's part of the host's sums.
+  Grant record_measurement(const Measurement& measurement, Backlog& recorded_backlog,
+                           TimePoint now);
+  void remove_backlog(Backlog& recorded_backlog);
+
+  // These four only load values that do not change while the link has no queue. The first is true
+  // while it has a queue or a price, and so needs continuous measurement.
   bool is_measuring(TimePoint now) const { return now < load(published_.measurement_expiry); }
+  bool has_window() const { return load(published_.has_window); }
   Congestion get_congestion(TimePoint now) const {
     return now < load(published_.price_expiry)
                ? Congestion{load(published_.price), load(published_.reservation_divisor)}
@@ -61,6 +83,7 @@ class LinkScheduler {
     std::atomic<TimePoint> measurement_expiry = TimePoint::min();
     std::atomic<TimePoint> price_expiry = TimePoint::min();
     std::atomic<TimePoint> burst_expiry = TimePoint::min();
+    std::atomic<bool> has_window = false;
     std::atomic<double> price = 0;
     std::atomic<double> reservation_divisor = 1;
     std::atomic<std::uint64_t> burst_bytes = 0;
@@ -72,11 +95,16 @@ class LinkScheduler {
   }
   Duration compute_median_delay(TimePoint now);
   void finish_interval(TimePoint now);
+  void replace_backlog(Backlog& recorded_backlog, Backlog backlog);
 
   Published published_;
   mutable std::mutex mutex_;  // Guards the rest.
   std::map<std::string, Peer, std::less<>> peers_;
+  Duration median_delay_{};
+  Backlog backlog_;
+  // These two are sums over the interval.
   LinkTraffic traffic_;
+  std::uint64_t delivered_bytes_ = 0;
   TimePoint interval_start_time_;
   LinkController controller_;
   VirtualClock repair_clock_;

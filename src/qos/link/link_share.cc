@@ -10,9 +10,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// The raw bytes of a stripe for each byte of data, at most. Destage pays the same price for them,
-// so it keeps up with the writes.
-constexpr double kParityFactor = 2;
+// A stripe has at most twice the bytes of its data, and destage pays the same price for them. The
+// rest is a margin, with which destage keeps up despite the gaps between its rounds.
+constexpr double kParityFactor = 2.4;
 constexpr double kMinWriteShare = 0.2;
 // A burst may spend this much unused time, and at least kMinReservedCredit paid I/Os, so that
 // random arrivals below the share do not wait.

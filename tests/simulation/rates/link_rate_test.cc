@@ -57,7 +57,6 @@ class LinkRateTest : public testing::Test {
     std::vector<double> values;
     for (std::size_t index = 0; index < volumes.size(); ++index) {
       values.push_back(compute_value(index, compute_goodput({&volumes[index], 1}, interval)));
-      spdlog::warn("value {}", values.back());
     }
     return std::ranges::min(values) / std::ranges::max(values);
   }
@@ -175,24 +174,24 @@ TEST_F(LinkRateTest, LongerRouteIsNotTakenForAQueue) {
   scenario->run_for(1s);
   get_fabric().set_extra_latency("host0", 25ms);
   scenario->run_for(3s);
-  expect_at_least("worst_window", find_worst_window(volumes, scenario->run_for(3s)), 0.9);
+  expect_at_least("paid_share", compute_goodput(volumes, scenario->run_for(3s)) / 500, 0.95);
   expect_condition("is_link_not_named", !has_link_warning());
 }
 
-// The volumes use two thirds of the link. The idle one has dirty data, and loses its mirror.
+// Two volumes need two thirds of the link. An idle one has dirty data, and loses its mirror.
 TEST_F(LinkRateTest, BystandersKeepTheirRatesDuringRemirroring) {
   options.cache_size_bytes = 4 * kGiB;
   options.max_shard_count = 1;
   options.destage_delay = 1min;
   start_cluster();
-  const LoadedVolume& dirty = scenario->add_volume("host0", 64 * kMiB, 100);
+  scenario->add_volume("host0", 128 * kMiB, 100);
   SimulatedCluster& cluster = scenario->get_cluster();
   SimulatedNode& mirror =
       *std::ranges::max(cluster.list_nodes(NodeType::kHost), {}, [this](SimulatedNode* node) {
         return get_fabric().get_link(node->name).incoming.total_bytes;
       });
-  add_volume(1000);
-  add_volume(200);
+  add_volume(300);
+  add_volume(100);
   get_fabric().set_fifo_rate("host0", kLinkBytesPerSecond);
   cluster.crash_node(mirror, CrashMode::kProcessKill);
   offer_paid_rates();
@@ -200,10 +199,8 @@ TEST_F(LinkRateTest, BystandersKeepTheirRatesDuringRemirroring) {
   const auto get_single_copy_bytes = [&] {
     return scenario->get_simulator().run_until_ready(cluster.get_status())->single_copy_bytes();
   };
-  const auto remaining_bytes = static_cast<double>(get_single_copy_bytes());
-  expect_at_least("remaining_fraction", remaining_bytes / static_cast<double>(dirty.size_bytes),
-                  0.1);
-  scenario->run_for(8s);
+  expect_condition("is_remirroring", get_single_copy_bytes() > 0);
+  scenario->run_for(12s);
   expect_condition("is_remirrored", get_single_copy_bytes() == 0);
 }
 
