@@ -92,9 +92,6 @@ void LinkScheduler::finish_interval(TimePoint now) {
   controller_.finish_interval({median_delay_, std::exchange(delivered_bytes_, 0),
                                backlog_.pending_bytes, backlog_.held_bytes},
                               std::exchange(traffic_, {}), now);
-  if (controller_.is_active() || controller_.get_window().get_queue_delay() >= kMinDelay) {
-    published_.measurement_expiry = now + kMeasurementDuration;
-  }
   if (controller_.is_active()) {
     const Congestion congestion = controller_.get_congestion();
     published_.price = congestion.price;
@@ -103,10 +100,14 @@ void LinkScheduler::finish_interval(TimePoint now) {
         static_cast<std::uint64_t>(kBurstSeconds * controller_.get_window().get_bytes_per_second());
     published_.has_window = true;
     published_.burst_expiry = now + kBurstLifetime;
+    published_.measurement_expiry = now + kPriceLifetime;
     published_.price_expiry = now + kPriceLifetime;
   } else if (has_window()) {
     published_.has_window = false;
+    published_.measurement_expiry = TimePoint::min();
     published_.price_expiry = TimePoint::min();
+  } else if (controller_.get_window().get_queue_delay() >= kMinDelay) {
+    published_.measurement_expiry = now + kMeasurementDuration;
   }
 }
 

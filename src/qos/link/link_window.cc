@@ -1,7 +1,5 @@
 #include "qos/link/link_window.h"
 
-#include <utility>
-
 #include "base/probe.h"
 
 namespace twinblk::qos {
@@ -40,9 +38,12 @@ void LinkWindow::record_sample(const LinkSample& sample, Duration interval, Time
   update_base_delay(sample, weight, now);
   const double relative_delay = to_seconds(get_queue_delay()) / to_seconds(kTargetDelay);
   const auto delivered_bytes = static_cast<double>(sample.delivered_bytes);
-  if (relative_delay > 0.5 || sample.held_bytes > 0 ||
-      delivered_bytes > kFasterRateFactor * get_bytes_per_second() * seconds) {
-    const double decay = now - std::exchange(busy_time_, now) > kRateLifetime ? 0 : 1 - weight;
+  const bool has_rate = now - busy_time_ < kRateLifetime;
+  const bool is_busy = relative_delay > 0.5 || sample.held_bytes > 0;
+  if (is_busy ||
+      (has_rate && delivered_bytes > kFasterRateFactor * get_bytes_per_second() * seconds)) {
+    busy_time_ = is_busy ? now : busy_time_;
+    const double decay = has_rate ? 1 - weight : 0;
     busy_bytes_ = decay * busy_bytes_ + delivered_bytes;
     busy_seconds_ = decay * busy_seconds_ + seconds;
   }

@@ -184,7 +184,7 @@ TEST_F(LinkRateTest, BystandersKeepTheirRatesDuringRemirroring) {
   options.max_shard_count = 1;
   options.destage_delay = 1min;
   start_cluster();
-  scenario->add_volume("host0", 128 * kMiB, 100);
+  scenario->add_volume("host0", 64 * kMiB, 100);
   SimulatedCluster& cluster = scenario->get_cluster();
   SimulatedNode& mirror =
       *std::ranges::max(cluster.list_nodes(NodeType::kHost), {}, [this](SimulatedNode* node) {
@@ -195,12 +195,13 @@ TEST_F(LinkRateTest, BystandersKeepTheirRatesDuringRemirroring) {
   get_fabric().set_fifo_rate("host0", kLinkBytesPerSecond);
   cluster.crash_node(mirror, CrashMode::kProcessKill);
   offer_paid_rates();
-  expect_at_least("worst_window", find_worst_window(volumes, scenario->run_for(4s)), 0.9);
+  const Duration start_time = scenario->run_for(1s).start_time;
   const auto get_single_copy_bytes = [&] {
     return scenario->get_simulator().run_until_ready(cluster.get_status())->single_copy_bytes();
   };
   expect_condition("is_remirroring", get_single_copy_bytes() > 0);
-  scenario->run_for(12s);
+  expect_at_least("worst_window",
+                  find_worst_window(volumes, {start_time, scenario->run_for(10s).end_time}), 0.9);
   expect_condition("is_remirrored", get_single_copy_bytes() == 0);
 }
 
