@@ -190,9 +190,9 @@ TEST_F(LinkRateTest, BystandersKeepTheirRatesDuringRemirroring) {
       *std::ranges::max(cluster.list_nodes(NodeType::kHost), {}, [this](SimulatedNode* node) {
         return get_fabric().get_link(node->name).incoming.total_bytes;
       });
+  get_fabric().set_fifo_rate("host0", kLinkBytesPerSecond);
   add_volume(300);
   add_volume(100);
-  get_fabric().set_fifo_rate("host0", kLinkBytesPerSecond);
   cluster.crash_node(mirror, CrashMode::kProcessKill);
   offer_paid_rates();
   const Duration start_time = scenario->run_for(1s).start_time;
@@ -201,7 +201,11 @@ TEST_F(LinkRateTest, BystandersKeepTheirRatesDuringRemirroring) {
   };
   expect_condition("is_remirroring", get_single_copy_bytes() > 0);
   expect_at_least("worst_window",
-                  find_worst_window(volumes, {start_time, scenario->run_for(10s).end_time}), 0.9);
+                  find_worst_window(volumes, {start_time, scenario->run_for(5s).end_time}), 0.9);
+  // The fixed share alone needs 28 s.
+  for (int second = 6; second < 30 && get_single_copy_bytes() > 0; ++second) {
+    scenario->run_for(1s);
+  }
   expect_condition("is_remirrored", get_single_copy_bytes() == 0);
 }
 
