@@ -135,8 +135,6 @@ class Cluster:
                 rate_mbit = self.options.slow_storage_mbit
             self.run_tc(node, "add", "root", "handle", "1:", "tbf", "rate", f"{rate_mbit}mbit",
                         "burst", "128k", "limit", rate_mbit * 125 * self.options.queue_ms)
-            if self.options.queue_discipline:
-                self.run_tc(node, "add", "parent", "1:1", self.options.queue_discipline)
 
     def unlimit_links(self) -> None:
         for node in self.storage_nodes + self.hosts:
@@ -310,7 +308,6 @@ def parse_arguments() -> argparse.Namespace:
         ("link-mbit", 250, "Of each host, in each direction; 0 is unlimited"),
         ("storage-link-factor", 1.0, "A storage node's link rate divided by a host's"),
         ("queue-ms", 100, "The time that a full queue of a link takes to drain"),
-        ("queue-discipline", "", "Such as fq_codel, in place of a link's one queue"),
         ("slow-storage-mbit", 0, "If not 0, the link rate of the first storage node"),
         ("bench-options", "", "Further options of `twinblk bench`"),
         ("rate-scale", 0.1, "Multiplies the paid and the offered rates; at most 1"),

@@ -6,15 +6,22 @@
 namespace twinblk {
 namespace {
 
-void add_link_metrics(MetricSet& metrics, const qos::LinkStatus& link) {
-  metrics.add_value({"host_link_saturated", "1 if the link was full in the last second."},
-                    link.is_saturated);
-  metrics.add_value({"host_link_paid_rate_ratio", "The part of the paid rates that fits the link."},
-                    1 / link.reservation_divisor);
-  metrics.add_value({"host_link_queue_seconds", "Queueing delay towards the median peer."},
-                    qos::to_seconds(link.queue_delay));
-  metrics.add_value({"host_link_bytes_per_second", "Measured rate of the link while saturated."},
-                    link.bytes_per_second);
+void add_link_metrics(MetricSet& metrics, const qos::LinkStatuses& statuses) {
+  for (const qos::LinkDirection direction : qos::kLinkDirections) {
+    const qos::LinkStatus& link = statuses[to_integer(direction)];
+    const auto add = [&](std::string_view name, std::string_view help, double value) {
+      metrics.add_value({name, help, "direction"}, value,
+                        direction == qos::LinkDirection::kEgress ? "egress" : "ingress");
+    };
+    add("host_link_saturated", "1 if the link was full in the last second.",
+        link.is_saturated ? 1 : 0);
+    add("host_link_paid_rate_ratio", "The part of the paid rates that fits the link.",
+        1 / link.reservation_divisor);
+    add("host_link_queue_seconds", "Queueing delay in the network, of the median peer.",
+        qos::to_seconds(link.queue_delay));
+    add("host_link_bytes_per_second", "The link's measured rate, while it is saturated.",
+        link.bytes_per_second);
+  }
 }
 
 }  // namespace

@@ -14,7 +14,7 @@ struct HostResourceMetrics {
   DeviceWear wear;
   LoopStatistics loop;
   std::uint32_t shard_index = 0;
-  qos::LinkStatus link;  // Of the whole host.
+  qos::LinkStatuses link;  // Of the whole host.
 };
 
 struct BackThreadMetrics {

@@ -18,6 +18,10 @@ constexpr Duration kUnloadedWriteLatency = 5ms;
 constexpr Duration kMaxTransferDuration = 1ms;  // Of one part of a unit, on an idle link.
 constexpr int kTransitSampleCount = 256;
 
+LinkDirection get_direction(Traffic traffic) {
+  return traffic == Traffic::kRead ? LinkDirection::kIngress : LinkDirection::kEgress;
+}
+
 }  // namespace
 
 void CongestionTable::record_response(const Response& response, VolumePacer& pacer, TimePoint now) {
@@ -28,6 +32,9 @@ void CongestionTable::record_response(const Response& response, VolumePacer& pac
   path_.record_delay(transit - min_transit_, now);
   if (is_read) {
     min_residence_ = std::min(min_residence_, residence);
+    if (link_ != nullptr) {
+      link_->record_read_delay(transit - min_transit_, now);
+    }
   }
   transit_excess_ += (response.latency - 2 * response.congestion.residence - transit_excess_) /
                      kTransitSampleCount;
@@ -56,13 +63,13 @@ void CongestionTable::record_signal(std::uint32_t shard_id, Congestion congestio
 }
 
 RequestTag CongestionTable::complete_tag(std::uint32_t shard_id, double cost, RequestTag tag,
-                                         TimePoint now) {
+                                         TimePoint now, Traffic traffic) {
   const Entry entry = get_entry(shard_id, now);
   tag.reservation_pressure = now < pressure_expiry_ ? pressure_ : 0;
   tag.delayed_fraction = entry.delayed_fraction;
   latency_price_.record_request(cost, tag, entry.congestion.price, now);
   if (link_ != nullptr) {
-    link_->record_request(cost, tag, now);
+    link_->record_request(get_direction(traffic), cost, tag, now);
   }
   return tag;
 }
@@ -74,17 +81,20 @@ void CongestionTable::set_link(LinkMonitor* link) {
   }
 }
 
-Congestion CongestionTable::get_link_congestion(TimePoint now) const {
-  return link_ != nullptr ? link_->get_scheduler().get_congestion(now) : Congestion();
+double CongestionTable::get_link_divisor(TimePoint now) const {
+  return link_ != nullptr ? link_->get_scheduler().get_reservation_divisor(now) : 1;
 }
 
 std::uint64_t CongestionTable::get_burst_bytes(TimePoint now) const {
   return link_ != nullptr ? link_->get_scheduler().get_burst_bytes(now) : UINT64_MAX;
 }
 
-Congestion CongestionTable::get_congestion(std::uint32_t shard_id, TimePoint now) const {
+Congestion CongestionTable::get_congestion(std::uint32_t shard_id, TimePoint now,
+                                           Traffic traffic) const {
   Congestion congestion = get_entry(shard_id, now).congestion;
-  const Congestion link = get_link_congestion(now);
+  const Congestion link = link_ != nullptr
+                              ? link_->get_scheduler().get_congestion(get_direction(traffic), now)
+                              : Congestion();
   congestion.price = std::max({congestion.price, link.price, latency_price_.get_price(now)});
   congestion.reservation_divisor =
       std::max(congestion.reservation_divisor, link.reservation_divisor);

@@ -28,7 +28,8 @@ class CongestionTable {
 
   // The monitor of the connections to the shards, or null. It outlives this object.
   void set_link(LinkMonitor* link);
-  Congestion get_link_congestion(TimePoint now) const;
+  // See LinkScheduler::get_reservation_divisor().
+  double get_link_divisor(TimePoint now) const;
   // See LinkScheduler::get_burst_bytes().
   std::uint64_t get_burst_bytes(TimePoint now) const;
 
@@ -36,9 +37,11 @@ class CongestionTable {
   // For a response whose latency says nothing about the volumes' reservations.
   void record_signal(std::uint32_t shard_id, Congestion congestion, TimePoint now);
   // Accounts for a request to `shard_id`, and returns `tag` with this host's view of the latency.
-  RequestTag complete_tag(std::uint32_t shard_id, double cost, RequestTag tag, TimePoint now);
+  RequestTag complete_tag(std::uint32_t shard_id, double cost, RequestTag tag, TimePoint now,
+                          Traffic traffic = Traffic::kRead);
 
-  Congestion get_congestion(std::uint32_t shard_id, TimePoint now) const;
+  Congestion get_congestion(std::uint32_t shard_id, TimePoint now,
+                            Traffic traffic = Traffic::kRead) const;
   // True if recent requests spent most of their time outside the shards: in this host's threads or
   // on the network. No price shows that, because a shard's also follows its hosts' latency.
   bool is_host_saturated() const { return transit_excess_ > Duration::zero(); }

@@ -292,7 +292,7 @@ Future<Status> serve_host_shard(const HostConfig& config, const ShardedNode& nod
         std::bind_front(add_host_metrics, std::cref(back_threads),
                         HostResourceMetrics{(*shard)->collect_metrics(), counting_device.get_wear(),
                                             loop.get_reactor()->get_statistics(), shard_index,
-                                            link_scheduler.get_status(loop.get_time())}));
+                                            link_scheduler.get_statuses(loop.get_time())}));
   });
   Future<Status> service =
       serve_until_rejected(options.shard.listen_address, (*shard)->wait_for_rejection());

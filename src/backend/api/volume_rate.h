@@ -37,7 +37,7 @@ inline BackendThrottling describe_throttling(const qos::VolumePacer& pacer,
                                              const qos::CongestionTable& congestion,
                                              TimePoint now) {
   // The link's divisor changes faster than the pacer's mean, and is no fault of the backend.
-  const bool has_link_divisor = congestion.get_link_congestion(now).reservation_divisor > 1;
+  const bool has_link_divisor = congestion.get_link_divisor(now) > 1;
   return {
       pacer.get_target_iops(now),
       !has_link_divisor && pacer.get_reservation_divisor() > qos::kOversubscribedReservationDivisor,

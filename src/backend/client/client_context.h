@@ -43,9 +43,10 @@ struct StripeClientContext {
   StripeClientContext(EventLoop& event_loop, RpcClient& client, GroupDirectory& directory)
       : loop(event_loop), rpc_client(client), groups(directory), drives(loop, client, groups) {}
 
+  // For a write.
   qos::Congestion get_congestion(DriveId drive_id) {
-    return congestion.get_congestion(drives.get_history(drive_id).congestion_index,
-                                     loop.get_time());
+    return congestion.get_congestion(drives.get_history(drive_id).congestion_index, loop.get_time(),
+                                     qos::Traffic::kWrite);
   }
 
   template <typename Response>

@@ -135,7 +135,8 @@ StripeTransfer::Part StripeTransfer::make_part(const UnitLocation& member, std::
   request.set_has_more(end_page < row_count_);
   client_.congestion
       .complete_tag(client_.drives.get_history(member.drive_id).congestion_index,
-                    static_cast<double>(count_paid_ios(size_bytes)), tag_, client_.loop.get_time())
+                    static_cast<double>(count_paid_ios(size_bytes)), tag_, client_.loop.get_time(),
+                    qos::Traffic::kWrite)
       .encode(request);
   return part;
 }

@@ -24,7 +24,9 @@ std::optional<SendQueueState> read_tcp_send_queue(const Stream& stream) {
       .acknowledged_bytes = acknowledged_bytes,
       .pending_bytes = in_flight_bytes + (is_window_full ? 0 : info.tcpi_notsent_bytes),
       .segment_bytes = info.tcpi_snd_mss,
-      .min_round_trip = std::chrono::microseconds(info.tcpi_min_rtt)};
+      .min_round_trip = std::chrono::microseconds(info.tcpi_min_rtt),
+      .received_bytes = info.tcpi_bytes_received,
+      .receive_round_trip = std::chrono::microseconds(info.tcpi_rcv_rtt)};
 }
 
 }  // namespace twinblk

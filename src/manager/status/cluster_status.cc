@@ -204,8 +204,9 @@ void add_volumes(const MetadataCache& cache, const FleetSurvey& survey, const St
         !volume.attachment().host().empty() &&
         oversubscribed_hosts.insert(volume.attachment().host()).second) {
       status.add_warnings(fmt::format(
-          "the network link of host {} is saturated: its data waits on the way to most peers, so "
-          "all its volumes get the same part of their paid rates; check the link, or move volumes "
+          "the network link of host {} is saturated: data waits on the way to or from most peers, "
+          "so "
+          "its volumes get the same part of their paid rates; check the link, or move volumes "
           "to other hosts",
           volume.attachment().host()));
     }

@@ -7,6 +7,8 @@
 
 namespace twinblk::qos {
 
+enum class LinkDirection : std::uint8_t { kEgress, kIngress };
+
 // Sums over the requests of a host's threads.
 struct LinkTraffic {
   // Of the volumes' requests, in paid I/Os. The next three are sums weighted by cost.
@@ -21,8 +23,8 @@ struct LinkTraffic {
   void add_traffic(const LinkTraffic& other);
 };
 
-// Turns the backlog of a host's link into a price and a divisor, as a PriceController does for a
-// drive. It needs no link rate and performs no I/O.
+// Turns the backlog of one direction of a link into a price and a divisor, as a PriceController
+// does for a drive. It needs no link rate and performs no I/O.
 //
 // A queue first takes back what re-mirroring has above its fixed share, then the volumes' spare
 // shares, and then the same fraction of all reservations.

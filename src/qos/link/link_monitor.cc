@@ -1,7 +1,5 @@
 #include "qos/link/link_monitor.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 #include <utility>
 
@@ -17,8 +15,14 @@ constexpr Duration kSampleInterval = 5ms;
 constexpr int kRoundSampleCount = 3;
 constexpr Duration kPauseDuration = 50ms;
 constexpr std::size_t kMaxSampledStreamCount = 32;
-// A connection is sampled again after it has sent this much.
+// The window counts only the bytes of sampled streams.
+constexpr std::size_t kMaxWindowStreamCount = 256;
+// A connection is sampled again after it has sent this much, or anything while reads have the
+// delay.
 constexpr std::uint64_t kMinSampledBytes = 8 * kKiB;
+constexpr Duration kMinReadDelay = 4ms;
+constexpr int kReadDelaySampleCount = 8;
+constexpr Duration kReadDelayLifetime = 200ms;
 // A silent peer must not keep its position among the sampled streams.
 constexpr Duration kMaxSilence = 1s;
 // Bytes that were delivered over a longer time say nothing about the present rate.
@@ -69,27 +73,38 @@ class LinkMonitor::MonitoredStream final : public Stream {
                             : wait_until_released(limit_bytes);
   }
 
-  // Adds the stream's bytes to `measurement`. Returns a lower bound of the time that its latest
-  // delivered data has spent in a queue. `previous_time` is that of the monitor's previous sample.
-  std::optional<Duration> take_sample(LinkScheduler::Measurement& measurement,
-                                      TimePoint previous_time, TimePoint now) {
+  // `previous_time` is that of the monitor's previous sample.
+  void take_sample(TimePoint previous_time, TimePoint now) {
     const std::optional<SendQueueState> state = monitor_.read_send_queue_(*stream_);
-    unsampled_bytes_ = 0;
+    const bool has_sent_data = std::exchange(unsampled_bytes_, 0) >= kMinSampledBytes;
     if (!state) {
-      return std::nullopt;
+      return;
     }
+    const bool has_rate = now - std::exchange(sample_time_, now) < kMaxRateSampleGap;
+    const auto record_sample = [&](LinkDirection direction, std::uint64_t size_bytes,
+                                   std::optional<Duration> delay) {
+      LinkScheduler::DirectionMeasurement& part = monitor_.measurement_.get_part(direction);
+      part.delivered_bytes += has_rate ? size_bytes : 0;
+      if (delay) {
+        const Duration unqueued_delay = kUnqueuedRoundTripCount * state->min_round_trip;
+        part.delays.push_back({get_peer().name, std::max(*delay - unqueued_delay, Duration())});
+      }
+    };
     const std::uint64_t delivered_bytes =
         state->acknowledged_bytes - std::exchange(acknowledged_bytes_, state->acknowledged_bytes);
-    if (now - std::exchange(sample_time_, now) < kMaxRateSampleGap) {
-      measurement.delivered_bytes += delivered_bytes;
-    }
     progress_time_ = delivered_bytes > 0 || markers_.empty() ? now : progress_time_;
-    std::optional<Duration> delay = update_markers(*state, previous_time, now);
-    measurement.backlog.pending_bytes += count_recent_bytes(*state, now);
-    if (!delay) {
-      return std::nullopt;
-    }
-    return std::max(*delay - kUnqueuedRoundTripCount * state->min_round_trip, Duration());
+    record_sample(LinkDirection::kEgress, delivered_bytes,
+                  update_markers(*state, has_sent_data, previous_time, now));
+    monitor_.measurement_.backlog.pending_bytes += count_recent_bytes(*state, now);
+
+    // A drive's latency can lengthen the first of these delays, and a busy thread the second.
+    const std::uint64_t received_bytes =
+        state->received_bytes - std::exchange(received_bytes_, state->received_bytes);
+    const Duration delay = std::min(state->receive_round_trip, monitor_.mean_read_delay_);
+    record_sample(LinkDirection::kIngress, received_bytes,
+                  received_bytes >= kBlockSize && monitor_.mean_read_delay_ > Duration::zero()
+                      ? std::optional(delay)
+                      : std::nullopt);
   }
 
   bool needs_sample(TimePoint now) const {
@@ -126,8 +141,10 @@ class LinkMonitor::MonitoredStream final : public Stream {
   void transmit_buffer(Buffer data) {
     unsampled_bytes_ += data.get_size();
     stream_->send(std::move(data));
-    if (!monitor_.is_paused_ && !is_sampled_ && unsampled_bytes_ >= kMinSampledBytes &&
-        monitor_.sampled_streams_.size() < kMaxSampledStreamCount) {
+    if (!monitor_.is_paused_ && !is_sampled_ &&
+        (unsampled_bytes_ >= kMinSampledBytes || monitor_.mean_read_delay_ > kMinReadDelay) &&
+        monitor_.sampled_streams_.size() <
+            (monitor_.scheduler_.has_window() ? kMaxWindowStreamCount : kMaxSampledStreamCount)) {
       is_sampled_ = true;
       monitor_.sampled_streams_.push_back(this);
       monitor_.start_measurement();
@@ -141,8 +158,9 @@ class LinkMonitor::MonitoredStream final : public Stream {
     co_await stream_->wait_until_sent(limit_bytes);
   }
 
-  std::optional<Duration> update_markers(const SendQueueState& state, TimePoint previous_time,
-                                         TimePoint now) {
+  // Returns a lower bound of the time that the latest delivered data has spent in the network.
+  std::optional<Duration> update_markers(const SendQueueState& state, bool has_sent_data,
+                                         TimePoint previous_time, TimePoint now) {
     std::optional<Duration> delay;
     const auto first_pending = std::ranges::find_if(markers_, [&](const Marker& marker) {
       return marker.end_offset > state.acknowledged_bytes + state.segment_bytes;
@@ -153,7 +171,7 @@ class LinkMonitor::MonitoredStream final : public Stream {
     if (first_pending != markers_.begin()) {
       delay = std::max(delay.value_or(Duration()), previous_time - std::prev(first_pending)->time);
     }
-    if (markers_.empty() && state.pending_bytes == 0) {
+    if (markers_.empty() && state.pending_bytes == 0 && has_sent_data) {
       delay = Duration();
     }
     markers_.erase(markers_.begin(), first_pending);
@@ -183,6 +201,7 @@ class LinkMonitor::MonitoredStream final : public Stream {
   std::uint64_t unsampled_bytes_ = 0;
   bool is_sampled_ = false;
   std::uint64_t acknowledged_bytes_ = 0;
+  std::uint64_t received_bytes_ = 0;
   TimePoint sample_time_;
   TimePoint progress_time_;
   std::vector<Marker> markers_;  // Oldest first.
@@ -229,6 +248,11 @@ Network& LinkMonitor::wrap_network(Network& network) {
   return *networks_.emplace_back(std::make_unique<MonitoredNetwork>(*this, network));
 }
 
+void LinkMonitor::record_read_delay(Duration delay, TimePoint now) {
+  mean_read_delay_ += (delay - mean_read_delay_) / kReadDelaySampleCount;
+  read_time_ = now;
+}
+
 Future<> LinkMonitor::admit_repair(std::uint64_t size_bytes) {
   const TimePoint now = loop_.get_time();
   const TimePoint start_time = scheduler_.reserve_repair(size_bytes, now);
@@ -236,8 +260,8 @@ Future<> LinkMonitor::admit_repair(std::uint64_t size_bytes) {
 }
 
 void LinkMonitor::start_measurement() {
-  if (!measurement_.is_pending()) {
-    measurement_ = measure_while_sending();
+  if (!sampling_.is_pending()) {
+    sampling_ = measure_while_sending();
   }
 }
 
@@ -260,7 +284,10 @@ Future<bool> LinkMonitor::measure_round() {
   TimePoint previous_time = loop_.get_time();
   for (int sample_count = 1;; ++sample_count) {
     co_await loop_.sleep_for(kSampleInterval);
-    const bool has_traffic = !sampled_streams_.empty() || traffic_.cost > 0 || held_bytes_ > 0;
+    const bool has_traffic = !sampled_streams_.empty() || held_bytes_ > 0 ||
+                             std::ranges::any_of(measurement_.directions, [](const auto& part) {
+                               return part.traffic.cost > 0;
+                             });
     const TimePoint now = loop_.get_time();
     sample_streams(std::exchange(previous_time, now), now);
     release_held_buffers();
@@ -279,21 +306,20 @@ Future<bool> LinkMonitor::measure_round() {
 }
 
 void LinkMonitor::sample_streams(TimePoint previous_time, TimePoint now) {
-  absl::InlinedVector<LinkScheduler::PeerDelay, kMaxSampledStreamCount> delays;
-  LinkScheduler::Measurement measurement{.traffic = std::exchange(traffic_, {}),
-                                         .backlog = {.held_bytes = held_bytes_}};
+  if (now - read_time_ > kReadDelayLifetime) {
+    mean_read_delay_ = {};
+  }
   std::erase_if(sampled_streams_, [&](MonitoredStream* stream) {
-    if (const auto delay = stream->take_sample(measurement, previous_time, now)) {
-      delays.push_back({stream->get_peer().name, *delay});
-    }
+    stream->take_sample(previous_time, now);
     const bool is_finished = !stream->needs_sample(now);
     if (is_finished) {
       stream->stop_sampling();
     }
     return is_finished;
   });
-  measurement.delays = delays;
-  grant_ = scheduler_.record_measurement(measurement, recorded_backlog_, now);
+  measurement_.backlog.held_bytes = held_bytes_;
+  grant_ = scheduler_.record_measurement(measurement_, recorded_backlog_, now);
+  measurement_ = {};
 }
 
 void LinkMonitor::release_held_buffers() {

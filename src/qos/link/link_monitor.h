@@ -37,12 +37,15 @@ class LinkMonitor {
 
   LinkScheduler& get_scheduler() const { return scheduler_; }
   // Call it for each paced request, so that the controller knows the effect of its price.
-  void record_request(double cost, const RequestTag& tag, TimePoint now) {
+  void record_request(LinkDirection direction, double cost, const RequestTag& tag, TimePoint now) {
     if (scheduler_.is_measuring(now)) [[unlikely]] {
-      traffic_.add_request(cost, tag);
+      measurement_.get_part(direction).traffic.add_request(cost, tag);
       start_measurement();
     }
   }
+  // Reports how much longer than usual a read spent outside the storage shard. That includes the
+  // threads of both ends, so it is only an upper bound for the delay of ingress.
+  void record_read_delay(Duration delay, TimePoint now);
   // Completes when re-mirroring may send `size_bytes`.
   Future<> admit_repair(std::uint64_t size_bytes);
 
@@ -69,13 +72,15 @@ class LinkMonitor {
   std::vector<std::unique_ptr<Network>> networks_;
   std::vector<MonitoredStream*> sampled_streams_;
   bool is_paused_ = false;
-  LinkTraffic traffic_;  // Since the latest sample.
+  LinkScheduler::Measurement measurement_;  // Since the latest sample.
+  Duration mean_read_delay_{};
+  TimePoint read_time_;
   // Oldest first. ClientConnection bounds each stream's part, which counts as unsent.
   std::deque<HeldBuffer> held_buffers_;
   std::uint64_t held_bytes_ = 0;
   LinkScheduler::Grant grant_;  // What remains of it.
   LinkScheduler::Backlog recorded_backlog_;
-  Future<> measurement_;
+  Future<> sampling_;
 };
 
 }  // namespace twinblk::qos

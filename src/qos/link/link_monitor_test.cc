@@ -64,7 +64,8 @@ class LinkMonitorTest : public testing::Test {
         peer.sent_bulk_data.insert(peer.sent_bulk_data.end(), size_bytes, data.get_bytes()[0]);
         peer.streams[0]->send(std::move(data));
       }
-      monitor.record_request(1, {.neutral_price = 1, .is_paced = true}, loop.get_time());
+      monitor.record_request(LinkDirection::kEgress, 1, {.neutral_price = 1, .is_paced = true},
+                             loop.get_time());
       simulator.run_for(1ms);
     }
   }
@@ -114,7 +115,7 @@ TEST_F(LinkMonitorTest, ClosedAndSilentPeersDoNotStopTheOthersData) {
 TEST_F(LinkMonitorTest, ReadsCountTowardsTheShareButLeaveWritesAFifthOfIt) {
   overload_link(2s);
   const TimePoint start_time = loop.get_time();
-  const double share_iops = 10'000 / scheduler.get_congestion(start_time).reservation_divisor;
+  const double share_iops = 10'000 / scheduler.get_reservation_divisor(start_time);
   ASSERT_LT(share_iops, 5000);
   // The signal stays constant, because the simulation does not advance.
   const auto count_writes = [&](double reads_per_write) {

@@ -1,17 +1,20 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
+#include <array>
 #include <atomic>
 #include <cstdint>
-#include <map>
 #include <mutex>
-#include <span>
-#include <string>
-#include <string_view>
 
 #include "base/virtual_clock.h"
 #include "qos/link/link_controller.h"
+#include "qos/link/peer_delays.h"
+#include "qos/rate_meter.h"
 
 namespace twinblk::qos {
+
+inline constexpr std::array kLinkDirections{LinkDirection::kEgress, LinkDirection::kIngress};
 
 struct LinkStatus {
   bool is_saturated = false;  // Within the last second.
@@ -19,27 +22,28 @@ struct LinkStatus {
   Duration queue_delay{};
   double bytes_per_second = 0;  // Zero unless it is saturated.
 };
+using LinkStatuses = std::array<LinkStatus, 2>;  // By LinkDirection.
 
 // The state of one host's link, shared by all its threads. Each reports through a LinkMonitor.
-//
-// A queue on the link delays the data for every peer, so its delay is the median over the peers.
-// One slow peer therefore changes nothing.
+// Each direction has a controller, and egress also has a window.
 class LinkScheduler {
  public:
-  struct PeerDelay {
-    std::string_view peer_name;
-    Duration delay;
-  };
-
   // The bytes that one thread has in the network, and those that it holds back.
   struct Backlog {
     std::uint64_t pending_bytes = 0;
     std::uint64_t held_bytes = 0;
   };
-  struct Measurement {
-    std::span<const PeerDelay> delays;
+  struct DirectionMeasurement {
+    absl::InlinedVector<PeerDelay, 16> delays;
     std::uint64_t delivered_bytes = 0;
     LinkTraffic traffic;
+  };
+  struct Measurement {
+    DirectionMeasurement& get_part(LinkDirection direction) {
+      return directions[to_integer(direction)];
+    }
+
+    std::array<DirectionMeasurement, 2> directions;
     Backlog backlog;
   };
   struct Grant {
@@ -58,34 +62,46 @@ class LinkScheduler {
   // while it has a queue or a price, and so needs continuous measurement.
   bool is_measuring(TimePoint now) const { return now < load(published_.measurement_expiry); }
   bool has_window() const { return load(published_.has_window); }
-  Congestion get_congestion(TimePoint now) const {
-    return now < load(published_.price_expiry)
-               ? Congestion{load(published_.price), load(published_.reservation_divisor)}
-               : Congestion();
+  Congestion get_congestion(LinkDirection direction, TimePoint now) const {
+    const PublishedPrice& price = published_.prices[to_integer(direction)];
+    return now < load(price.expiry) ? Congestion{load(price.price), load(price.reservation_divisor)}
+                                    : Congestion();
   }
   // The most bulk data that a volume should send at once.
   std::uint64_t get_burst_bytes(TimePoint now) const {
     return now < load(published_.burst_expiry) ? load(published_.burst_bytes) : UINT64_MAX;
   }
 
+  // The higher of the two directions'.
+  double get_reservation_divisor(TimePoint now) const {
+    return std::max(get_congestion(LinkDirection::kEgress, now).reservation_divisor,
+                    get_congestion(LinkDirection::kIngress, now).reservation_divisor);
+  }
+
   // Charges the share of re-mirroring, and returns the time at which the transfer may start.
   TimePoint reserve_repair(std::uint64_t size_bytes, TimePoint now);
-  LinkStatus get_status(TimePoint now) const;
+  LinkStatuses get_statuses(TimePoint now) const;
 
  private:
-  struct Peer {
-    TimePoint sample_time;
-    Duration delay{};  // The mean of the latest interval with a sample.
-    Duration delay_sum{};
-    std::int64_t sample_count = 0;
+  struct DirectionState {
+    PeerDelays delays;
+    Duration median_delay{};
+    RateMeter meter{std::chrono::milliseconds(100)};  // Of the delivered bytes.
+    // These two are sums over the interval.
+    LinkTraffic traffic;
+    std::uint64_t delivered_bytes = 0;
+    LinkController controller;
+  };
+  struct PublishedPrice {
+    std::atomic<TimePoint> expiry = TimePoint::min();
+    std::atomic<double> price = 0;
+    std::atomic<double> reservation_divisor = 1;
   };
   struct alignas(64) Published {
     std::atomic<TimePoint> measurement_expiry = TimePoint::min();
-    std::atomic<TimePoint> price_expiry = TimePoint::min();
-    std::atomic<TimePoint> burst_expiry = TimePoint::min();
     std::atomic<bool> has_window = false;
-    std::atomic<double> price = 0;
-    std::atomic<double> reservation_divisor = 1;
+    std::array<PublishedPrice, 2> prices;
+    std::atomic<TimePoint> burst_expiry = TimePoint::min();
     std::atomic<std::uint64_t> burst_bytes = 0;
   };
 
@@ -93,20 +109,16 @@ class LinkScheduler {
   static T load(const std::atomic<T>& value) {
     return value.load(std::memory_order_acquire);
   }
-  Duration compute_median_delay(TimePoint now);
-  void finish_interval(TimePoint now);
+  DirectionState& get_state(LinkDirection direction) { return directions_[to_integer(direction)]; }
   void replace_backlog(Backlog& recorded_backlog, Backlog backlog);
+  void finish_interval(TimePoint now);
+  void publish_price(LinkDirection direction, TimePoint now);
 
   Published published_;
   mutable std::mutex mutex_;  // Guards the rest.
-  std::map<std::string, Peer, std::less<>> peers_;
-  Duration median_delay_{};
+  std::array<DirectionState, 2> directions_;
   Backlog backlog_;
-  // These two are sums over the interval.
-  LinkTraffic traffic_;
-  std::uint64_t delivered_bytes_ = 0;
   TimePoint interval_start_time_;
-  LinkController controller_;
   VirtualClock repair_clock_;
 };
 

@@ -9,6 +9,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr LinkDirection kEgress = LinkDirection::kEgress;
+constexpr LinkDirection kIngress = LinkDirection::kIngress;
 constexpr Duration kSampleInterval = 5ms;
 constexpr std::uint64_t kBytesPerSample = 500'000;  // 100 MB/s.
 constexpr std::uint64_t kTargetWindowBytes = 1'500'000;
@@ -19,12 +21,15 @@ class LinkSchedulerTest : public testing::Test {
   void report_for(Duration duration, const std::vector<Duration>& delays,
                   LinkScheduler::Backlog backlog) {
     static constexpr std::string_view kPeerNames[] = {"a", "b", "c", "d"};
-    std::vector<LinkScheduler::PeerDelay> samples;
-    for (const Duration delay : delays) {
-      samples.push_back({kPeerNames[samples.size()], delay});
+    LinkScheduler::Measurement measurement{.backlog = backlog};
+    for (const LinkDirection direction : kLinkDirections) {
+      LinkScheduler::DirectionMeasurement& part = measurement.get_part(direction);
+      for (const Duration delay : delays) {
+        part.delays.push_back({kPeerNames[part.delays.size()], delay});
+      }
+      part.delivered_bytes = direction == busy_direction ? kBytesPerSample : kBytesPerSample / 4;
+      part.traffic.add_request(10, {.neutral_price = 1, .is_paced = true});
     }
-    LinkScheduler::Measurement measurement{samples, kBytesPerSample, {}, backlog};
-    measurement.traffic.add_request(10, {.neutral_price = 1, .is_paced = true});
     for (const TimePoint end_time = now + duration; now < end_time; now += kSampleInterval) {
       grant = scheduler.record_measurement(measurement, recorded_backlog, now);
     }
@@ -34,6 +39,7 @@ class LinkSchedulerTest : public testing::Test {
     report_for(3s, {20ms, 20ms, 20ms, 20ms}, {kTargetWindowBytes, 20 * kMiB});
   }
 
+  LinkDirection busy_direction = kEgress;
   LinkScheduler scheduler;
   LinkScheduler::Backlog recorded_backlog;
   LinkScheduler::Grant grant;
@@ -42,32 +48,44 @@ class LinkSchedulerTest : public testing::Test {
 
 TEST_F(LinkSchedulerTest, DelayOfHalfOfThePeersSetsNoPrice) {
   report_for(2s, {0ms, 1ms, 500ms, 500ms}, {20 * kMiB, 0});
-  EXPECT_EQ(scheduler.get_congestion(now).price, 0);
+  EXPECT_EQ(scheduler.get_congestion(kEgress, now).price, 0);
   EXPECT_FALSE(scheduler.is_measuring(now));
 }
 
 TEST_F(LinkSchedulerTest, DelayOfTheOnlyPeerSetsNoPrice) {
   report_for(2s, {500ms}, {20 * kMiB, 0});
-  EXPECT_EQ(scheduler.get_congestion(now).price, 0);
+  EXPECT_EQ(scheduler.get_congestion(kEgress, now).price, 0);
 }
 
 TEST_F(LinkSchedulerTest, ShortBurstSetsNoPrice) {
   report_for(1s, {0ms, 0ms}, {});
   report_for(60ms, {20ms, 20ms}, {2 * kMiB, 0});
   report_for(100ms, {0ms, 0ms}, {});
-  EXPECT_EQ(scheduler.get_congestion(now).price, 0);
+  EXPECT_EQ(scheduler.get_congestion(kEgress, now).price, 0);
 }
 
 TEST_F(LinkSchedulerTest, LastingBacklogRemovesSpareSharesBeforeReservations) {
   report_for(800ms, {20ms, 20ms, 20ms, 0ms}, {kTargetWindowBytes, 20 * kMiB});
-  EXPECT_GE(scheduler.get_congestion(now).price, 50);
-  EXPECT_EQ(scheduler.get_congestion(now).reservation_divisor, 1);
+  EXPECT_GE(scheduler.get_congestion(kEgress, now).price, 50);
+  EXPECT_EQ(scheduler.get_congestion(kEgress, now).reservation_divisor, 1);
 
   overload_link();
-  const LinkStatus status = scheduler.get_status(now);
+  const LinkStatus status = scheduler.get_statuses(now)[to_integer(kEgress)];
   EXPECT_TRUE(status.is_saturated);
   EXPECT_GT(status.reservation_divisor, 2);
   EXPECT_NEAR(status.bytes_per_second, 100e6, 2e6);
+}
+
+TEST_F(LinkSchedulerTest, OnlyTheBusierDirectionGetsAPrice) {
+  overload_link();
+  EXPECT_EQ(scheduler.get_congestion(kIngress, now).price, 0);
+
+  report_for(20s, {0ms, 0ms}, {});
+  busy_direction = kIngress;
+  report_for(1s, {0ms, 0ms}, {});
+  report_for(3s, {80ms, 80ms}, {});
+  EXPECT_GT(scheduler.get_congestion(kIngress, now).reservation_divisor, 2);
+  EXPECT_EQ(scheduler.get_congestion(kEgress, now).price, 0);
 }
 
 TEST_F(LinkSchedulerTest, GrantIsTheFreePartOfTheWindow) {
@@ -88,23 +106,23 @@ TEST_F(LinkSchedulerTest, RemirroringKeepsItsShareOfAnOversubscribedLink) {
 TEST_F(LinkSchedulerTest, LimitsEndAfterTheBacklog) {
   overload_link();
   report_for(3s, {0ms, 0ms}, {});
-  EXPECT_EQ(scheduler.get_congestion(now).reservation_divisor, 1);
-  EXPECT_FALSE(scheduler.get_status(now).is_saturated);
+  EXPECT_EQ(scheduler.get_congestion(kEgress, now).reservation_divisor, 1);
+  EXPECT_FALSE(scheduler.get_statuses(now)[to_integer(kEgress)].is_saturated);
   report_for(13s, {0ms, 0ms}, {});
-  EXPECT_EQ(scheduler.get_congestion(now).price, 0);
+  EXPECT_EQ(scheduler.get_congestion(kEgress, now).price, 0);
   EXPECT_FALSE(scheduler.has_window());
 }
 
 TEST_F(LinkSchedulerTest, PriceExpiresWithoutMeasurements) {
   overload_link();
-  EXPECT_EQ(scheduler.get_congestion(now + 6s).price, 0);
+  EXPECT_EQ(scheduler.get_congestion(kEgress, now + 6s).price, 0);
 }
 
 TEST_F(LinkSchedulerTest, DelayThatOutlastsTheHostsOwnDataIsNoQueue) {
   report_for(300ms, {40ms, 40ms}, {4 * kMiB, 0});
-  EXPECT_EQ(scheduler.get_status(now).queue_delay, 40ms);
+  EXPECT_EQ(scheduler.get_statuses(now)[to_integer(kEgress)].queue_delay, 40ms);
   report_for(300ms, {40ms, 40ms}, {kMiB, 0});
-  EXPECT_EQ(scheduler.get_status(now).queue_delay, 0ms);
+  EXPECT_EQ(scheduler.get_statuses(now)[to_integer(kEgress)].queue_delay, 0ms);
 }
 
 }  // namespace

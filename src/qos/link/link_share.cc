@@ -31,7 +31,8 @@ void LinkShare::set_rate(std::uint64_t paid_iops, std::uint64_t weight) {
 }
 
 Congestion LinkShare::get_congestion(TimePoint now) const {
-  return monitor_ != nullptr ? monitor_->get_scheduler().get_congestion(now) : Congestion();
+  return monitor_ != nullptr ? monitor_->get_scheduler().get_congestion(LinkDirection::kEgress, now)
+                             : Congestion();
 }
 
 bool LinkShare::refill_balances(TimePoint now) {
@@ -82,8 +83,8 @@ void LinkShare::record_write(double paid_io_count, std::uint64_t size_bytes, Tim
   meter_.record_amount(kParityFactor * data_cost, now);
   const double rate = std::max(has_price ? reserved_.rate : paid_iops_, meter_.get_rate(now));
   monitor_->record_request(
-      data_cost, {.neutral_price = weight_ / rate, .is_paced = now < delay_time_ + kPacedDuration},
-      now);
+      LinkDirection::kEgress, data_cost,
+      {.neutral_price = weight_ / rate, .is_paced = now < delay_time_ + kPacedDuration}, now);
   if (!has_price) {
     return;
   }
@@ -102,7 +103,8 @@ void LinkShare::record_read(double paid_io_count, TimePoint now) {
 }
 
 const char* LinkShare::find_throttle_reason(TimePoint start_time, TimePoint now) const {
-  if (get_congestion(now).reservation_divisor > kOversubscribedReservationDivisor) {
+  if (monitor_ != nullptr &&
+      monitor_->get_scheduler().get_reservation_divisor(now) > kOversubscribedReservationDivisor) {
     return "link_oversubscribed";
   }
   return delay_time_ > start_time ? "link_saturated" : nullptr;

@@ -10,6 +10,7 @@ namespace twinblk {
 namespace {
 
 constexpr std::uint64_t kLinkBytesPerSecond = 30'000'000;
+constexpr std::uint64_t kLowPaidIops = 50;
 constexpr double kShareTarget = 0.9;
 constexpr double kUtilizationTarget = 0.95;
 
@@ -27,6 +28,27 @@ class LinkRateTest : public testing::Test {
     return *volumes.emplace_back(&scenario->add_volume("host0", 512 * kMiB, paid_iops, 0));
   }
 
+  // Its reads miss the cache, which start_cluster_for_readers() makes small.
+  LoadedVolume& add_reader(std::uint64_t paid_iops, std::uint64_t weight) {
+    LoadedVolume& volume = scenario->add_volume("host0", 96 * kMiB, paid_iops);
+    scenario->destage_volume(volume);
+    scenario->set_paid_iops(volume, paid_iops, weight);
+    return *volumes.emplace_back(&volume);
+  }
+
+  void start_cluster_for_readers() {
+    options.cache_size_bytes = 8 * kMiB;
+    options.max_shard_count = 1;
+    direction = &SimulatedLink::incoming;
+    start_cluster();
+  }
+
+  void start_readers() {
+    for (LoadedVolume* volume : volumes) {
+      volume->load = {.request_bytes = 16 * kKiB, .write_fraction = 0, .queue_depth = 128};
+    }
+  }
+
   void offer_paid_rates() {
     for (LoadedVolume* volume : volumes) {
       volume->load = {.request_bytes = 16 * kKiB,
@@ -41,10 +63,10 @@ class LinkRateTest : public testing::Test {
                             Duration settling_duration) {
     get_fabric().set_fifo_rate("host0", bytes_per_second);
     scenario->run_for(settling_duration);
-    const std::uint64_t initial_bytes = get_fabric().get_link("host0").outgoing.total_bytes;
+    const std::uint64_t initial_bytes = (get_fabric().get_link("host0").*direction).total_bytes;
     const TimeInterval interval = scenario->run_for(4s);
     const std::uint64_t sent_bytes =
-        get_fabric().get_link("host0").outgoing.total_bytes - initial_bytes;
+        (get_fabric().get_link("host0").*direction).total_bytes - initial_bytes;
     expect_at_least(name + "_utilization",
                     static_cast<double>(sent_bytes) / static_cast<double>(4 * bytes_per_second),
                     kUtilizationTarget);
@@ -67,6 +89,13 @@ class LinkRateTest : public testing::Test {
     });
   }
 
+  // For the weights 1, 2 and 4.
+  double compare_spare_shares(TimeInterval interval) {
+    return compare_volumes(interval, [](std::size_t index, double iops) {
+      return (iops - kLowPaidIops) / (1 << index);
+    });
+  }
+
   bool has_link_warning() {
     const auto status =
         scenario->get_simulator().run_until_ready(scenario->get_cluster().get_status());
@@ -85,6 +114,7 @@ class LinkRateTest : public testing::Test {
                          .cache_device = {.is_zero_elided = true},
                          .storage_device = {.is_zero_elided = true},
                          .stripes = kProductionStripes};
+  SimulatedLink::Direction SimulatedLink::* direction = &SimulatedLink::outgoing;
   std::optional<LoadScenario> scenario;
   std::vector<LoadedVolume*> volumes;
 };
@@ -125,20 +155,40 @@ TEST_F(LinkRateTest, PaidRatesThatDoNotFitGetEqualSharesOfAChangingLink) {
 }
 
 TEST_F(LinkRateTest, SpareCapacityFollowsWeights) {
-  constexpr std::uint64_t kPaidIops = 50;
   start_cluster();
   for (const std::uint64_t weight : {1U, 2U, 4U}) {
-    scenario->set_paid_iops(add_volume(kPaidIops), kPaidIops, weight);
+    scenario->set_paid_iops(add_volume(kLowPaidIops), kLowPaidIops, weight);
   }
   for (LoadedVolume* volume : volumes) {
     volume->load = {.request_bytes = 16 * kKiB, .write_fraction = 1, .queue_depth = 32};
   }
   const TimeInterval interval = measure_link("link", kLinkBytesPerSecond, 5s);
-  const auto divide_by_weight = [](std::size_t index, double iops) {
-    return (iops - kPaidIops) / (1 << index);
-  };
-  expect_at_least("spare_share_ratio", compare_volumes(interval, divide_by_weight), kShareTarget);
+  expect_at_least("spare_share_ratio", compare_spare_shares(interval), kShareTarget);
   expect_at_least("worst_window", find_worst_window(volumes, interval), 0.9);
+}
+
+TEST_F(LinkRateTest, ReadMissesThatDoNotFitGetEqualSharesAndLeaveWritesAlone) {
+  start_cluster_for_readers();
+  for (const std::uint64_t paid_iops : {2400U, 900U, 300U}) {
+    add_reader(paid_iops, paid_iops);
+  }
+  LoadedVolume* const writer = &scenario->add_volume("host0", 96 * kMiB, 100, 0);
+  writer->load = {.write_fraction = 1, .queue_depth = 32, .requests_per_second = 100};
+  start_readers();
+  const TimeInterval interval = measure_link("link", kLinkBytesPerSecond, 3s);
+  expect_at_least("share_ratio", compare_paid_shares(interval), kShareTarget);
+  expect_at_least("writer_window", find_worst_window({&writer, 1}, interval), 0.9);
+  expect_condition("is_link_named", has_link_warning());
+}
+
+TEST_F(LinkRateTest, SpareCapacityForReadMissesFollowsWeights) {
+  start_cluster_for_readers();
+  for (const std::uint64_t weight : {1U, 2U, 4U}) {
+    add_reader(kLowPaidIops, weight);
+  }
+  start_readers();
+  const TimeInterval interval = measure_link("link", kLinkBytesPerSecond, 5s);
+  expect_at_least("spare_share_ratio", compare_spare_shares(interval), kShareTarget);
 }
 
 TEST_F(LinkRateTest, HeavyWriterThatStartsLeavesThePaidRates) {

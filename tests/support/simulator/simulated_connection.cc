@@ -25,10 +25,13 @@ class SimulatedStream final : public Stream {
   SendQueueState read_send_queue() const {
     constexpr std::uint64_t kSegmentBytes = 1448;
     const SimulatedConnection::Side& side = connection_->sides_[side_];
+    const SimulatedConnection::Side& peer = connection_->sides_[1 - side_];
     return {.acknowledged_bytes = side.delivered_bytes,
             .pending_bytes = side.transmitted_bytes - side.delivered_bytes,
             .segment_bytes = kSegmentBytes,
-            .min_round_trip = side.transmitted_bytes > 0 ? side.min_latency : Duration()};
+            .min_round_trip = side.transmitted_bytes > 0 ? side.min_latency : Duration(),
+            .received_bytes = peer.delivered_bytes,
+            .receive_round_trip = peer.delivered_latency};
   }
 
  private:
@@ -119,8 +122,8 @@ void SimulatedConnection::append_segment(std::size_t side, BufferList data, bool
   sender.min_latency = std::min(sender.min_latency, latency);
   sender.transmitted_bytes += size_bytes;
   latency += fabric_.reserve_links(*sender.link, *sides_[1 - side].link, size_bytes);
-  sender.in_flight.push_back(
-      {fabric_.simulator_.get_elapsed_time() + latency, std::move(data), is_end_of_stream});
+  sender.in_flight.push_back({fabric_.simulator_.get_elapsed_time() + latency, latency,
+                              std::move(data), is_end_of_stream});
   schedule_arrival(side);
 }
 
@@ -146,6 +149,7 @@ void SimulatedConnection::deliver_segments(std::size_t side) {
   while (!sender.in_flight.empty() &&
          sender.in_flight.front().arrival_time <= fabric_.simulator_.get_elapsed_time()) {
     Segment& segment = sender.in_flight.front();
+    sender.delivered_latency = segment.latency;
     sender.delivered_bytes += get_total_size(segment.data);
     std::ranges::move(segment.data, std::back_inserter(receiver.unread));
     receiver.is_peer_closed |= segment.is_end_of_stream;

@@ -34,6 +34,7 @@ class SimulatedConnection : public std::enable_shared_from_this<SimulatedConnect
 
   struct Segment {
     Duration arrival_time;
+    Duration latency;
     BufferList data;
     bool is_end_of_stream;
   };
@@ -57,6 +58,7 @@ class SimulatedConnection : public std::enable_shared_from_this<SimulatedConnect
     std::size_t window_used_bytes = 0;  // Sent by this side and not yet read by the peer.
     std::uint64_t transmitted_bytes = 0;
     std::uint64_t delivered_bytes = 0;
+    Duration delivered_latency{};  // Of the latest segment.
     Duration min_latency = Duration::max();
     std::list<Segment> in_flight;  // Sent by this side.
     std::list<Buffer> unread;
