@@ -21,7 +21,7 @@ struct SendQueueState {
   Duration receive_round_trip{};
 };
 
-// Makes one system call. Returns nothing unless `stream` has a TCP socket.
+// Makes up to two system calls. Returns nothing unless `stream` has a TCP socket.
 std::optional<SendQueueState> read_tcp_send_queue(const Stream& stream);
 
 }  // namespace twinblk

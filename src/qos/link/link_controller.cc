@@ -29,11 +29,12 @@ constexpr double kMaxChange = 0.3;
 // Re-mirroring gives way this much faster than it grows.
 constexpr double kRepairReductionFactor = 3;
 
-// Spare traffic and destage that catches up leave a backlog, which the dirty budgets cover. It
-// lowers the reservations after this time, or kUrgentOverloadFactor times sooner if the guests' own
-// data exceeds twice the window. The time is forgotten as fast.
-constexpr double kMinOverloadSeconds = 1;
-constexpr double kUrgentOverloadFactor = 3;
+// Spare traffic and destage that catches up leave a backlog, which the dirty budgets cover. So this
+// much change has no effect between the spare shares and the reservations: about a second of the
+// longest backlog. It passes kUrgentFactor times sooner if the guests' own data exceeds twice the
+// window.
+constexpr double kDeadBand = 1.8;
+constexpr double kUrgentFactor = 3;
 
 // The paced share divides the gain. With a short memory it follows the backlog, and so biases it.
 constexpr double kTrafficMemorySeconds = 0.7;
@@ -105,7 +106,9 @@ void LinkController::finish_interval(const LinkSample& sample, const LinkTraffic
     short_delay_time_ = now;
   }
   if (is_active_) {
-    change_rates(compute_change(sample, to_seconds(interval)), traffic);
+    const bool is_urgent =
+        static_cast<double>(sample.pending_bytes) > 2 * window_.get_window_bytes();
+    change_rates(compute_change(sample, to_seconds(interval)), is_urgent, traffic);
     is_active_ = now - saturation_time_ < kActiveDuration;
   } else if (now - short_delay_time_ >= (delay >= 2 * LinkWindow::kTargetDelay
                                              ? kFastActivationDuration
@@ -123,16 +126,6 @@ double LinkController::compute_change(const LinkSample& sample, double seconds) 
   const double excess_seconds =
       backlog_seconds_ - kTargetSeconds * std::pow(reservation_fraction_, -kTargetExponent);
   saturation_time_ = excess_seconds > 0 ? time_ : saturation_time_;
-
-  double overload_rate = -kUrgentOverloadFactor;
-  if (excess_seconds > 0 && spare_iops_per_weight_ == 0) {
-    const bool is_urgent =
-        static_cast<double>(sample.pending_bytes) > 2 * window_.get_window_bytes();
-    overload_rate = is_urgent ? kUrgentOverloadFactor : 1;
-  }
-  overload_seconds_ =
-      std::clamp(overload_seconds_ + overload_rate * seconds, 0.0, kMinOverloadSeconds);
-
   const double integral_rate =
       kGrowthAcceleration * to_seconds(time_ - saturation_time_) - kIntegralGain * excess_seconds;
   return std::clamp(integral_rate * seconds - kProportionalGain * growth_seconds, -kMaxChange,
@@ -146,14 +139,14 @@ void LinkController::activate() {
   saturation_time_ = time_;
   window_.restart_window();
   reservation_fraction_ = 1;
-  overload_seconds_ = 0;
+  dead_band_depth_ = 0;
   repair_share_ = kMinRepairShare;
   spare_iops_per_weight_ =
       recent_traffic_.cost > 0 ? recent_traffic_.inverse_price_sum / recent_traffic_.cost / 2 : 1;
 }
 
 // Changes the link's traffic by about the fraction `change`.
-void LinkController::change_rates(double change, const LinkTraffic& traffic) {
+void LinkController::change_rates(double change, bool is_urgent, const LinkTraffic& traffic) {
   const double paced_share =
       traffic.cost > 0 ? recent_traffic_.paced_cost / recent_traffic_.cost : 0;
   const bool has_paced_volume = traffic.paced_cost > 0 || paced_share > 0.5;
@@ -165,11 +158,12 @@ void LinkController::change_rates(double change, const LinkTraffic& traffic) {
     }
   }
   const double spare_change = change / std::max(paced_share, kMinPacedShare);
-  if (reservation_fraction_ < 1 || overload_seconds_ == kMinOverloadSeconds) {
+  if (reservation_fraction_ < 1 || (dead_band_depth_ == kDeadBand && change < 0)) {
     reservation_fraction_ =
         std::clamp(reservation_fraction_ * std::exp(change), 1 / kMaxReservationDivisor, 1.0);
-  } else if (change > 0 && overload_seconds_ > 0) {
-    return;  // The backlog is still too long for a spare share.
+  } else if (dead_band_depth_ > 0 || (spare_iops_per_weight_ == 0 && change < 0)) {
+    const double factor = is_urgent && change < 0 ? kUrgentFactor : 1;
+    dead_band_depth_ = std::clamp(dead_band_depth_ - factor * change, 0.0, kDeadBand);
   } else if (has_paced_volume) {
     // The mean neutral price is the paced volumes' weight divided by their rate.
     const double mean_price = recent_traffic_.paced_price_sum / recent_traffic_.paced_cost;

@@ -50,18 +50,18 @@ class LinkController {
   void activate();
   double compute_backlog_seconds(const LinkSample& sample) const;
   double compute_change(const LinkSample& sample, double seconds);
-  void change_rates(double change, const LinkTraffic& traffic);
+  void change_rates(double change, bool is_urgent, const LinkTraffic& traffic);
 
   LinkWindow window_;
   bool is_active_ = false;
   TimePoint time_;
   double reservation_fraction_ = 1;
   double spare_iops_per_weight_ = 0;  // Zero unless the fraction is one.
+  double dead_band_depth_ = 0;        // Zero while there is a spare share.
   double repair_share_ = 1;
 
   double backlog_seconds_ = 0;
-  double overload_seconds_ = 0;  // The recent time with a long backlog and no spare share.
-  TimePoint short_delay_time_;   // The latest with a delay below the window's target.
+  TimePoint short_delay_time_;  // The latest with a delay below the window's target.
   TimePoint saturation_time_ = TimePoint::min();
   LinkTraffic recent_traffic_;  // Its sums decay.
 };

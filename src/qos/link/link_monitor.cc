@@ -23,6 +23,9 @@ constexpr std::uint64_t kMinSampledBytes = 8 * kKiB;
 constexpr Duration kMinReadDelay = 4ms;
 constexpr int kReadDelaySampleCount = 8;
 constexpr Duration kReadDelayLifetime = 200ms;
+// Linux waits at least 200 ms after some losses. The link may be idle meanwhile, so a connection
+// that resumes after this long has measured no queue.
+constexpr Duration kMinRetransmissionTimeout = 180ms;
 // A silent peer must not keep its position among the sampled streams.
 constexpr Duration kMaxSilence = 1s;
 // Bytes that were delivered over a longer time say nothing about the present rate.
@@ -92,9 +95,19 @@ class LinkMonitor::MonitoredStream final : public Stream {
     };
     const std::uint64_t delivered_bytes =
         state->acknowledged_bytes - std::exchange(acknowledged_bytes_, state->acknowledged_bytes);
+    const bool has_timed_out = delivered_bytes > 0 && !markers_.empty() &&
+                               now - progress_time_ > kMinRetransmissionTimeout;
+    if (has_timed_out) {
+      markers_.clear();
+    }
+    // The peer's window may have closed for bytes that were pending.
+    const std::uint64_t end_offset = state->acknowledged_bytes + state->pending_bytes;
+    for (Marker& marker : markers_) {
+      marker.end_offset = std::min(marker.end_offset, end_offset);
+    }
     progress_time_ = delivered_bytes > 0 || markers_.empty() ? now : progress_time_;
     record_sample(LinkDirection::kEgress, delivered_bytes,
-                  update_markers(*state, has_sent_data, previous_time, now));
+                  update_markers(*state, has_sent_data && !has_timed_out, previous_time, now));
     monitor_.measurement_.backlog.pending_bytes += count_recent_bytes(*state, now);
 
     // A drive's latency can lengthen the first of these delays, and a busy thread the second.

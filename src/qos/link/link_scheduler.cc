@@ -20,6 +20,8 @@ constexpr Duration kPriceLifetime = 5s;
 constexpr double kBurstSeconds = 0.004;
 // The next round of destage would otherwise fill the queue before a price takes effect.
 constexpr Duration kBurstLifetime = 1min;
+// Connections that wait for a retransmission timeout must not occupy the window for that long.
+constexpr Duration kMaxPendingAge = 60ms;
 constexpr Duration kMaxRepairDebt = 1s;
 
 }  // namespace
@@ -50,7 +52,9 @@ LinkScheduler::Grant LinkScheduler::record_measurement(const Measurement& measur
   }
   const DirectionState& egress = get_state(LinkDirection::kEgress);
   replace_backlog(recorded_backlog, measurement.backlog);
-  Grant grant{.max_pending_age = 2 * egress.median_delay + LinkWindow::kTargetDelay};
+  const Duration base_delay = egress.controller.get_window().get_base_delay();
+  Grant grant{.max_pending_age = std::min(2 * egress.median_delay + LinkWindow::kTargetDelay,
+                                          base_delay + kMaxPendingAge)};
   if (egress.controller.is_active()) {
     const auto [pending_bytes, held_bytes] = measurement.backlog;
     const double free_bytes = std::max(egress.controller.get_window().get_window_bytes() -

@@ -29,6 +29,7 @@ class LinkWindow {
   double get_bytes_per_second() const;
   // Without the part that this host's data does not cause.
   Duration get_queue_delay() const { return std::max(delay_ - base_delay_, Duration()); }
+  Duration get_base_delay() const { return base_delay_; }
 
  private:
   void update_base_delay(const LinkSample& sample, double weight, TimePoint now);

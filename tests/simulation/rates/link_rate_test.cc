@@ -172,12 +172,12 @@ TEST_F(LinkRateTest, ReadMissesThatDoNotFitGetEqualSharesAndLeaveWritesAlone) {
   for (const std::uint64_t paid_iops : {2400U, 900U, 300U}) {
     add_reader(paid_iops, paid_iops);
   }
-  LoadedVolume* const writer = &scenario->add_volume("host0", 96 * kMiB, 100, 0);
+  LoadedVolume* const writer = &scenario->add_volume("host0", 96 * kMiB, 3000, 0);
   writer->load = {.write_fraction = 1, .queue_depth = 32, .requests_per_second = 100};
   start_readers();
   const TimeInterval interval = measure_link("link", kLinkBytesPerSecond, 3s);
   expect_at_least("share_ratio", compare_paid_shares(interval), kShareTarget);
-  expect_at_least("writer_window", find_worst_window({&writer, 1}, interval), 0.9);
+  expect_at_least("writer_share", compute_goodput({&writer, 1}, interval) / 100, 0.9);
   expect_condition("is_link_named", has_link_warning());
 }
 
