@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <atomic>
 #include <map>
-#include <mutex>
 #include <optional>
 #include <random>
+#include <ranges>
 
 #include "backup/backup_deletion.h"
 #include "backup/group_roster.h"
+#include "backup/index_reader.h"
+#include "backup/object_verifier.h"
 #include "backup/orphaned_indexes.h"
 #include "backup/task_pool.h"
 
@@ -17,16 +19,40 @@ namespace {
 
 using Manifest = proto::BackupManifest;
 
+// The complete or the incomplete entries with the name of `entry`. The cost does not depend on the
+// repository's other backups. The roster takes the place of the listing's sentinel.
+Result<std::vector<BackupEntry>> list_named_entries(const Repository& repository,
+                                                    const BackupEntry& entry, bool is_complete) {
+  const EntryFilter filter{.name_id = entry.name_id, .uses_prefix = true};
+  if (!is_complete) {
+    return repository.select_entries(kIncompleteDirectory, filter);
+  }
+  auto entries = repository.select_complete_entries(filter);
+  RETURN_IF_ERROR(entries);
+  const Result<std::set<BackupEntry>> roster = read_roster(repository, entry.group);
+  RETURN_IF_ERROR(roster);
+  for (const BackupEntry& member : *roster) {
+    if (member.name_id == entry.name_id && std::ranges::count(*entries, member) == 0) {
+      const Result<bool> is_omitted = repository.is_complete(member);
+      RETURN_IF_ERROR(is_omitted);
+      if (*is_omitted) {
+        entries->push_back(member);
+      }
+    }
+  }
+  return entries;
+}
+
 // Returns the backups in `directory` that have the name, by instance. Fails if one is of another
 // snapshot.
 Result<std::vector<StoredBackup>> find_instances(const Repository& repository,
                                                  const Manifest& description,
                                                  const char* directory) {
   const bool is_complete = std::string_view(directory) == kCompleteDirectory;
-  const auto entries = is_complete ? repository.list_complete_entries(description.name())
-                                   : repository.list_entries(directory, description.name());
+  const BackupEntry own_entry = repository.make_entry(description);
+  const auto entries = list_named_entries(repository, own_entry, is_complete);
   RETURN_IF_ERROR(entries);
-  const std::string snapshot_part = repository.make_entry(description).get_snapshot_part();
+  const std::string snapshot_part = own_entry.get_snapshot_part();
   for (const BackupEntry& entry : *entries) {
     if (entry.get_snapshot_part() != snapshot_part) {
       return make_error(ErrorCode::kAlreadyExists,
@@ -38,49 +64,20 @@ Result<std::vector<StoredBackup>> find_instances(const Repository& repository,
   return repository.read_backups(directory, *entries);
 }
 
-// Reads the group's data objects with these ids, and returns those that are missing or damaged.
-Result<std::vector<std::string>> find_damaged_objects(const Repository& repository,
-                                                      const BackupEntry& entry,
-                                                      const std::vector<std::string>& ids) {
-  std::mutex mutex;
-  std::vector<std::string> damaged_ids;
-  const auto check_object = [&](const std::string& id) {
-    Status status = repository.read_contents(entry.make_data_key(id)).get_status();
-    if (!is_damage(status)) {
-      return status;
-    }
-    const std::lock_guard lock(mutex);
-    damaged_ids.push_back(id);
-    return Status();
-  };
-  TaskPool pool;
-  for (const std::string& id : ids) {
-    RETURN_IF_ERROR(pool.submit_task(std::bind_front(check_object, id)));
+// Reads all of their objects. Returns false if one is missing or damaged.
+Result<bool> has_all_objects(ObjectVerifier& verifier, const std::vector<StoredBackup>& backups) {
+  RETURN_IF_ERROR(verifier.load_records());
+  Status status;
+  for (auto backup = backups.begin(); backup != backups.end() && status.is_ok(); ++backup) {
+    status = backup->manifest.is_ok()
+                 ? verifier.verify_backup(*backup->manifest, TrustedEvidence::kNone)
+                 : backup->manifest.get_status();
   }
-  RETURN_IF_ERROR(pool.wait_for_tasks());
-  return damaged_ids;
-}
-
-// Returns false if one of its objects is missing or damaged.
-Result<bool> has_all_objects(const Repository& repository, const StoredBackup& backup) {
-  if (!backup.manifest.is_ok()) {
-    return false;
+  if (!is_damage(status)) {
+    RETURN_IF_ERROR(status);
   }
-  std::vector<std::string> pack_ids;
-  for (const Manifest::Region& region : backup.manifest->regions()) {
-    const auto index =
-        repository.read_message<proto::BackupIndex>(backup.entry.make_data_key(region.object_id()));
-    if (is_damage(index.get_status())) {
-      return false;
-    }
-    RETURN_IF_ERROR(index);
-    for (const proto::BackupIndex::Pack& pack : index->packs()) {
-      pack_ids.push_back(pack.object_id());
-    }
-  }
-  const auto damaged_ids = find_damaged_objects(repository, backup.entry, pack_ids);
-  RETURN_IF_ERROR(damaged_ids);
-  return damaged_ids->empty();
+  RETURN_IF_ERROR(verifier.save_records());
+  return status.is_ok();
 }
 
 // Another request for the manifest or the confirmation may take effect after this command. A
@@ -106,7 +103,8 @@ class BackupWriter {
         source_(source),
         report_progress_(report_progress),
         report_{.manifest = description},
-        entry_(repository.make_entry(report_.manifest)) {}
+        entry_(repository.make_entry(report_.manifest)),
+        verifier_(repository, entry_.group) {}
 
   Result<CreationReport> write_backup(bool is_resumed) {
     RETURN_IF_ERROR(
@@ -119,10 +117,8 @@ class BackupWriter {
       RETURN_IF_ERROR(repository_.write_message(entry_.make_key(kDeletedDirectory),
                                                 make_deletion_marker(repository_, entry_)));
     }
-    RETURN_IF_ERROR(update_roster(repository_, entry_.group, {entry_}));
-    Result<GroupInventory> inventory = read_inventory(repository_, entry_);
-    RETURN_IF_ERROR(inventory);
-    inventory_ = *std::move(inventory);
+    RETURN_IF_ERROR(add_to_roster(repository_, entry_));
+    RETURN_IF_ERROR(load_inventory());
     if (!report_.manifest.is_full()) {
       RETURN_IF_ERROR(find_parent());
     }
@@ -132,8 +128,10 @@ class BackupWriter {
     }
     RETURN_IF_ERROR(pool_.wait_for_tasks());
     RETURN_IF_ERROR(publish_manifest());
+    RETURN_IF_ERROR(verifier_.save_records());
     report_.read_bytes = read_bytes_;
     report_.stored_bytes = stored_bytes_;
+    report_.checked_bytes = verifier_.get_read_bytes();
     return report_;
   }
 
@@ -144,57 +142,70 @@ class BackupWriter {
     std::uint64_t changed_bytes = 0;  // Without zeroes.
   };
 
+  Status load_inventory() {
+    Result<std::set<std::string>> reserved_ids = read_reserved_ids(repository_, entry_);
+    RETURN_IF_ERROR(reserved_ids);
+    inventory_.reserved_ids = *std::move(reserved_ids);
+    RETURN_IF_ERROR(verifier_.load_records());
+    for (const auto& [id, fingerprint] : verifier_.get_listing()) {
+      inventory_.stored_ids.insert(id);
+    }
+    return {};
+  }
+
   // It prefers the latest earlier snapshot, and then the first later one.
   Status find_parent() {
     auto snapshots = source_.list_volume_snapshots();
     RETURN_IF_ERROR(snapshots);
-    const auto entries = repository_.list_complete_entries();
+    const auto entries = list_backup_candidates(repository_, entry_.group);
     RETURN_IF_ERROR(entries);
-    std::map<std::string, const BackupEntry*> entries_by_snapshot;
-    for (const BackupEntry& entry : *entries) {
-      if (entry.group == entry_.group) {
-        entries_by_snapshot[entry.get_snapshot_part()] = &entry;
-      }
-    }
     std::ranges::sort(*snapshots, {}, &Manifest::snapshot_time);
     std::reverse(snapshots->begin(),
                  std::ranges::upper_bound(*snapshots, report_.manifest.snapshot_time(), {},
                                           &Manifest::snapshot_time));
     for (const Manifest& snapshot : *snapshots) {
-      const auto entry =
-          entries_by_snapshot.find(repository_.make_entry(snapshot).get_snapshot_part());
-      if (entry == entries_by_snapshot.end() ||
-          snapshot.size_bytes() > report_.manifest.size_bytes()) {
-        continue;
+      const std::string snapshot_part = repository_.make_entry(snapshot).get_snapshot_part();
+      // The highest instance comes first.
+      for (const BackupEntry& entry : std::views::reverse(*entries)) {
+        if (!base_ && entry != entry_ && entry.get_snapshot_part() == snapshot_part &&
+            snapshot.size_bytes() <= report_.manifest.size_bytes()) {
+          RETURN_IF_ERROR(try_parent(snapshot, entry));
+        }
       }
-      const auto parent = repository_.read_manifest(*entry->second);
-      if (is_damage(parent.get_status())) {
-        continue;
-      }
-      RETURN_IF_ERROR(parent);
-      const Result<bool> has_indexes = has_intact_indexes(*parent);
-      RETURN_IF_ERROR(has_indexes);
-      if (!*has_indexes) {
-        continue;
-      }
-      for (const Manifest::Region& region : parent->regions()) {
-        regions_[region.index()].parent_index_id = region.object_id();
-      }
-      base_ = snapshot;
-      report_.parent_name = parent->name();
-      break;
     }
     return {};
   }
 
-  Result<bool> has_intact_indexes(const Manifest& manifest) const {
-    std::vector<std::string> ids;
-    for (const Manifest::Region& region : manifest.regions()) {
-      ids.push_back(region.object_id());
+  // Sets base_ unless the backup is missing or damaged.
+  Status try_parent(const Manifest& snapshot, const BackupEntry& entry) {
+    auto parent = repository_.read_manifest(entry);
+    if (is_damage(parent.get_status())) {
+      return {};
     }
-    const auto damaged_ids = find_damaged_objects(repository_, entry_, ids);
-    RETURN_IF_ERROR(damaged_ids);
-    return damaged_ids->empty();
+    RETURN_IF_ERROR(parent);
+    const Result<bool> has_indexes = has_intact_indexes(*parent);
+    if (!has_indexes.is_ok() || !*has_indexes) {
+      return has_indexes.get_status();
+    }
+    for (const Manifest::Region& region : parent->regions()) {
+      regions_[region.index()].parent_index_id = region.object_id();
+    }
+    base_ = snapshot;
+    parent_ = *std::move(parent);
+    report_.parent_name = parent_.name();
+    return {};
+  }
+
+  Result<bool> has_intact_indexes(const Manifest& manifest) const {
+    IndexReader indexes(repository_, entry_, manifest);
+    for (int count = 0; count < manifest.regions_size(); ++count) {
+      const Status status = indexes.read_next_index().get_status();
+      if (is_damage(status)) {
+        return false;
+      }
+      RETURN_IF_ERROR(status);
+    }
+    return true;
   }
 
   Status load_changes() {
@@ -223,18 +234,18 @@ class BackupWriter {
     return description;
   }
 
-  // Reads the stored objects among `ids` that this command has not read yet, and makes the damaged
-  // ones unusable. Returns false if there was one.
+  // Checks the stored objects among `ids` that this command has not checked yet, and makes the
+  // damaged ones unusable. Returns false if there was one.
   Result<bool> verify_reused_objects(std::vector<std::string> ids) {
     std::erase_if(ids, [this](const std::string& id) {
       return !inventory_.is_usable(id) || !verified_ids_.insert(id).second;
     });
-    const auto damaged_ids = find_damaged_objects(repository_, entry_, ids);
-    RETURN_IF_ERROR(damaged_ids);
-    for (const std::string& id : *damaged_ids) {
+    const auto errors = verifier_.find_damaged_objects(ids, TrustedEvidence::kReadOrWrite);
+    RETURN_IF_ERROR(errors);
+    for (const auto& [id, error] : *errors) {
       inventory_.stored_ids.erase(id);
     }
-    return damaged_ids->empty();
+    return errors->empty();
   }
 
   // Each pack of the result has an id, and is either intact or not usable.
@@ -262,8 +273,7 @@ class BackupWriter {
   Status write_region(std::uint64_t region_index, const Region& region) {
     Result<proto::BackupIndex> parent = proto::BackupIndex();
     if (!region.parent_index_id.empty()) {
-      parent = repository_.read_message<proto::BackupIndex>(
-          entry_.make_data_key(region.parent_index_id));
+      parent = parent_indexes_.read_next_index();
       RETURN_IF_ERROR(parent);
     }
     Result<proto::BackupIndex> new_index = make_index(region_index, region, *parent);
@@ -317,7 +327,9 @@ class BackupWriter {
     const std::string key = entry_.make_data_key(pack.object_id());
     const std::string object = repository_.key.encode_object(
         key, {reinterpret_cast<const char*>(data->get_bytes().data()), data->get_size()});
-    RETURN_IF_ERROR(repository_.store.write_object(key, object, ExistingFile::kReplace));
+    const auto fingerprint = repository_.store.write_object(key, object, ExistingFile::kReplace);
+    RETURN_IF_ERROR(fingerprint);
+    verifier_.record_write(pack.object_id(), *fingerprint);
     stored_bytes_ += object.size();
     report_progress_(read_bytes_ += pack.size_bytes(), total_bytes_);
     return {};
@@ -363,7 +375,7 @@ class BackupWriter {
     }
     RETURN_IF_ERROR(status);
     // A concurrent update may have lost the entry.
-    return update_roster(repository_, entry_.group, {entry_});
+    return add_to_roster(repository_, entry_);
   }
 
   const Repository& repository_;
@@ -371,8 +383,11 @@ class BackupWriter {
   const ProgressCallback& report_progress_;
   CreationReport report_;
   const BackupEntry entry_;
+  ObjectVerifier verifier_;
   GroupInventory inventory_;
-  std::optional<Manifest> base_;
+  std::optional<Manifest> base_;  // The parent's snapshot, under its current name.
+  Manifest parent_;
+  IndexReader parent_indexes_{repository_, entry_, parent_};
   std::map<std::uint64_t, Region> regions_;  // By index.
   std::vector<std::string> used_ids_;
   std::set<std::string> verified_ids_;
@@ -426,13 +441,13 @@ Result<CreationReport> find_or_write_backup(const Repository& repository, Snapsh
   RETURN_IF_ERROR(instances);
   if (!is_full && !instances->complete.empty()) {
     // An interrupted replacement leaves a damaged lower instance, which only a writer may delete.
-    Result<bool> is_whole = true;
-    for (const StoredBackup& backup : instances->complete) {
-      is_whole = *is_whole ? has_all_objects(repository, backup) : is_whole;
-      RETURN_IF_ERROR(is_whole);
-    }
+    ObjectVerifier verifier(repository, instances->complete.front().entry.group);
+    const Result<bool> is_whole = has_all_objects(verifier, instances->complete);
+    RETURN_IF_ERROR(is_whole);
     if (*is_whole) {
-      return CreationReport{.manifest = *instances->complete.back().manifest, .was_present = true};
+      return CreationReport{.manifest = *instances->complete.back().manifest,
+                            .was_present = true,
+                            .checked_bytes = verifier.get_read_bytes()};
     }
     is_full = true;
   }
@@ -481,9 +496,13 @@ Status confirm_backup(const Repository& repository, const BackupEntry& entry) {
 
 // Release 4020294 confirmed no backup.
 Status confirm_earlier_backups(const Repository& repository) {
-  const auto entries = repository.list_complete_entries();
+  if (repository.shared_listings != nullptr && repository.shared_listings->has_confirmed_backups) {
+    return {};
+  }
+  const auto entries = repository.select_complete_entries({.may_be_stale = true});
   RETURN_IF_ERROR(entries);
-  const auto confirmed_entries = repository.list_entries(kConfirmedDirectory);
+  const auto confirmed_entries =
+      repository.select_entries(kConfirmedDirectory, {.may_be_stale = true});
   RETURN_IF_ERROR(confirmed_entries);
   const std::set<BackupEntry> confirmed(confirmed_entries->begin(), confirmed_entries->end());
   TaskPool pool;
@@ -500,7 +519,11 @@ Status confirm_earlier_backups(const Repository& repository) {
       }));
     }
   }
-  return pool.wait_for_tasks();
+  RETURN_IF_ERROR(pool.wait_for_tasks());
+  if (repository.shared_listings != nullptr) {
+    repository.shared_listings->has_confirmed_backups = true;
+  }
+  return {};
 }
 
 // Whoever left the incomplete entry may have a request for the manifest in flight.

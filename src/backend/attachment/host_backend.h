@@ -21,6 +21,8 @@ struct StripeBackendOptions {
   std::uint32_t stripe_data_page_count = 1024;
   // Limits the part of `map_memory_bytes` that caches the leaves of maps.
   std::uint64_t max_leaf_cache_bytes = UINT64_MAX;
+  // As in VolumeOptions.
+  std::uint64_t min_merged_block_count = 0;
   // The monitor of the backend's network, if it has one. It lives as long as that network.
   qos::LinkMonitor* link = nullptr;
 };

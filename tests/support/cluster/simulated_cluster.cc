@@ -506,6 +506,7 @@ Future<Status> SimulatedCluster::start_host_shard(SimulatedNode& node, ShardOpti
           manager_endpoints_,
           {.map_memory_bytes = stripes.map_memory_bytes,
            .stripe_data_page_count = stripes.stripe_data_page_count,
+           .min_merged_block_count = stripes.min_merged_block_count,
            .link = &link}));
     }
     links.push_back(
@@ -515,6 +516,7 @@ Future<Status> SimulatedCluster::start_host_shard(SimulatedNode& node, ShardOpti
       create_threaded_backend(std::move(links), *process.thread_assignment));
   HostOptions options{.shard = shard,
                       .destage_delay = options_.destage_delay,
+                      .max_destage_delay = options_.destage_delay,
                       .recent_data_bytes = options_.recent_data_bytes};
   options.usage_file = process.journal_files
                            .emplace_back(std::make_unique<SimulatedJournalFile>(
