@@ -83,7 +83,13 @@ its rate, and then halves.
 - With the highest peer's delay in place of the median, one slow storage link lowered the
   reservations with 2 of 8 seeds, to as little as 0.16.
 
-COST_SECTION
+### The cost on a link with room
+
+In `bench/performance.py full-host`, the scheduler's functions and its system calls had 124 of the
+host's 79,346 samples (`perf record`, 6 s at 4 kHz). That is 5 ms a second, or 0.13 µs for each of
+the 40,000 sending system calls, which carry one message or more. The samples made 820 system calls
+a second for all threads together, however many messages there are. A message reads one shared cache
+line, which nobody writes while the link has no queue, and a thread takes the mutex at each sample.
 
 ## Wrong guesses
 
