@@ -77,6 +77,7 @@ class LinkRateTest : public testing::Test {
   template <typename Function>
   double compare_volumes(TimeInterval interval, Function compute_value) {
     std::vector<double> values;
+    values.reserve(volumes.size());
     for (std::size_t index = 0; index < volumes.size(); ++index) {
       values.push_back(compute_value(index, compute_goodput({&volumes[index], 1}, interval)));
     }
