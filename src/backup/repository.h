@@ -3,13 +3,16 @@
 // The objects of a repository. docs/reference/formats/backup-repository.md has the layout, and the
 // protocol between concurrent commands.
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "backup/region_index.h"
 #include "backup/repository_key.h"
+#include "backup/shared_listings.h"
 #include "backup/store/object_store.h"
+#include "base/schedule.h"
 
 namespace twinblk::backup {
 
@@ -20,6 +23,7 @@ inline constexpr const char* kCancelledDirectory = "cancelled/";
 inline constexpr const char* kDeletedDirectory = "deleted/";
 inline constexpr const char* kRetriedDirectory = "retried/";
 inline constexpr const char* kRosterDirectory = "rosters/";
+inline constexpr const char* kVerifiedDirectory = "verified/";
 
 // True for the error of an object that is missing or cannot be authenticated.
 inline bool is_damage(const Status& status) {
@@ -59,9 +63,21 @@ struct StoredBackup {
   std::uint64_t get_instance() const { return manifest.is_ok() ? manifest->instance() : 0; }
 };
 
+// An empty field selects all.
+struct EntryFilter {
+  std::string name_id;
+  std::string group;
+  // The store lists only `name_id`. No sentinel then shows that the listing is complete.
+  bool uses_prefix = false;
+  // The result may be minutes old.
+  bool may_be_stale = false;
+};
+
 // Thread-safe. The store outlives it.
 class Repository {
  public:
+  using ReadMethod = Result<std::string> (ObjectStore::*)(const std::string&);
+
   Repository(ObjectStore& object_store, RepositoryKey repository_key)
       : store(object_store), key(std::move(repository_key)) {}
 
@@ -77,6 +93,12 @@ class Repository {
                                                 std::string_view name = "") const;
   // Omits the manifests that a creation wrote after its deletion.
   Result<std::vector<BackupEntry>> list_complete_entries(std::string_view name = "") const;
+  // The same with a filter.
+  Result<std::vector<BackupEntry>> select_entries(const char* directory,
+                                                  const EntryFilter& filter) const;
+  Result<std::vector<BackupEntry>> select_complete_entries(const EntryFilter& filter) const;
+  // Removes the manifests that a creation wrote after its deletion.
+  Status remove_cancelled_entries(std::vector<BackupEntry>& entries, EntryFilter filter) const;
   // Omits the entries that no longer exist. The result is sorted by instance.
   Result<std::vector<StoredBackup>> read_backups(const char* directory,
                                                  const std::vector<BackupEntry>& entries) const;
@@ -97,10 +119,12 @@ class Repository {
                                               const char* directory = kCompleteDirectory) const;
 
   // Fails with kNotFound or kCorruption, and names the object.
-  Result<std::string> read_contents(const std::string& object_key) const;
+  Result<std::string> read_contents(const std::string& object_key,
+                                    ReadMethod read = &ObjectStore::read_object) const;
   template <typename Message>
-  Result<Message> read_message(const std::string& object_key) const {
-    const Result<std::string> contents = read_contents(object_key);
+  Result<Message> read_message(const std::string& object_key,
+                               ReadMethod read = &ObjectStore::read_object) const {
+    const Result<std::string> contents = read_contents(object_key, read);
     RETURN_IF_ERROR(contents);
     Message message;
     if (!message.ParseFromString(*contents) || !is_valid_message(message)) {
@@ -113,6 +137,8 @@ class Repository {
 
   ObjectStore& store;
   RepositoryKey key;
+  std::shared_ptr<SharedListings> shared_listings;  // May be null.
+  std::function<std::time_t()> get_unix_time = [] { return std::time(nullptr); };
 };
 
 }  // namespace twinblk::backup
