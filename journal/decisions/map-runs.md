@@ -42,7 +42,8 @@ On real processes, `bench/cliffs.py large-map --scale 0.125` (32 GiB and 3,750 w
 | For each write | 98acf307 | Runs |
 |---|---|---|
 | The checkpoint | 15,720 B, 21 µs | 243 B, 3.3 µs |
-| With the merge at a 128th of the volume, the earliest | | 1,541 B, 6.2 µs |
+| With the earliest merge, at a 64th of the volume | | 893 B, 5.0 µs |
+| The same at a 128th, the first limit | | 1,541 B, 6.2 µs |
 
 The scenario used to measure only the checkpoint at a detach. That would now leave the merge out, so it adds it.
 
@@ -84,6 +85,7 @@ both structures wait for about three cache misses.
 - A lost run page counts as a lost checkpoint, where a lost leaf costs only its blocks. Treating its blocks as lost would make that permanent
   at the next merge, although a drive may return. This adds at most 8 stripes, plus one for each 370,000 changes, to those whose loss refuses the volume; a busy volume
   already had up to 3,000. A holder replaces a lost page within eight checkpoints. A salvage reads the summaries of the checkpoint's stripes.
+- A new holder reads up to 44 MB of runs before its first read. On a saturated backend that is paced: calculated, up to 5 s more at 500 paid IOPS, and 0.1 s at 20,000. Writes do not wait for it.
 - A nearly full cluster merges at every checkpoint, as before, since it needs each dead page.
 
 ## What remains

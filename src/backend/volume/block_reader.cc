@@ -14,40 +14,8 @@ constexpr std::size_t kScanLeafCount = 16;
 constexpr std::size_t kScanEntryCount = 4096;
 constexpr std::size_t kScanSummaryCount = 4096;
 
-// Delays the deletion of the stripes that the map refers to at its construction.
-class ReadGuard {
- public:
-  explicit ReadGuard(VolumeContext& context)
-      : context_(context), count_(context.read_counts.try_emplace(context.read_generation).first) {
-    ++count_->second;
-  }
-  ReadGuard(const ReadGuard&) = delete;
-  ReadGuard& operator=(const ReadGuard&) = delete;
-  ~ReadGuard() {
-    if (--count_->second == 0) {
-      if (count_->first < context_.read_generation) {
-        context_.changed.notify_all();
-      }
-      context_.read_counts.erase(count_);
-    }
-  }
-
- private:
-  VolumeContext& context_;
-  std::map<std::uint64_t, std::uint32_t>::iterator count_;
-};
-
 bool is_valid_range(BlockRange range) {
   return range.first <= kAllBlocks.count && range.count <= kAllBlocks.count - range.first;
-}
-
-// In order of precedence.
-std::array<const Overlay*, 5> list_overlays(const VolumeContext& context) {
-  return {&context.staged, &context.sealed, &context.committed, &context.frozen,
-          &context.tree->deferred};
-}
-std::array<const Overlay*, 3> list_committed_overlays(const VolumeContext& context) {
-  return {&context.committed, &context.frozen, &context.tree->deferred};
 }
 
 // True if each block of `range` has one of the sorted `entries`, of at least `min_generation`.
@@ -134,10 +102,10 @@ Future<Status> BlockReader::prepare_lookup(BlockRange range) {
     co_return make_error(ErrorCode::kInvalidArgument, "block={} count={} exceeds the volume",
                          range.first, range.count);
   }
-  while (!context_.tree) {
-    CO_RETURN_IF_ERROR(context_.failure);
-    if (!context_.load_status.is_ok()) {
-      co_return describe_read_error(context_.options.volume_id, range, context_.load_status);
+  while (!context_.map.tree) {
+    CO_RETURN_IF_ERROR(context_.commits.get_failure());
+    if (!context_.map.load_status.is_ok()) {
+      co_return describe_read_error(context_.options.volume_id, range, context_.map.load_status);
     }
     co_await context_.changed.wait();
   }
@@ -171,7 +139,7 @@ Future<Result<Buffer>> BlockReader::get_leaf(const PageReference& leaf, StripeSt
 }
 
 Future<Result<Buffer>> BlockReader::read_leaf(PageReference leaf, StripeStore& store) {
-  const ReadGuard guard(context_);
+  const DeletionQueue::ReadGuard guard(context_.deletions);
   std::vector<RunRequest> requests(1,
                                    context_.stripes.create_request(leaf.location, leaf.checksum));
   std::vector<Result<Buffer>> pages =
@@ -197,13 +165,13 @@ BlockReader::Lookup BlockReader::plan_lookup(BlockRange range,
   if (range.count == 0 || generations.empty()) {
     return lookup;
   }
-  for (const Overlay* overlay : list_overlays(context_)) {
+  for (const Overlay* overlay : context_.map.list_overlays()) {
     overlay->append_entries(range, lookup.entries);
   }
   if (!lookup.entries.empty()) {
     lookup.entries = list_visible_entries(lookup.entries, generations);
   }
-  const MapTree& tree = *context_.tree;
+  const MapTree& tree = *context_.map.tree;
   const std::uint64_t highest = generations.back().get_end() - 1;
   for (std::size_t leaf = tree.find_leaf(range.first);
        leaf < tree.leaves.size() && tree.leaves[leaf].get_first_block() < range.get_end();) {
@@ -231,11 +199,11 @@ BlockReader::Lookup BlockReader::plan_lookup(BlockRange range,
 BlockReader::Lookup BlockReader::plan_scan(BlockRange remainder,
                                            const GenerationSet& generations) const {
   Lookup lookup{remainder};
-  const auto overlays = list_committed_overlays(context_);
+  const auto overlays = context_.map.list_committed_overlays();
   for (const Overlay* overlay : overlays) {
     lookup.range = overlay->limit_range(lookup.range, kScanEntryCount);
   }
-  const MapTree& tree = *context_.tree;
+  const MapTree& tree = *context_.map.tree;
   const std::size_t first_leaf = tree.find_leaf(remainder.first);
   std::uint64_t next_block = remainder.first;
   for (std::size_t leaf = first_leaf; next_block < lookup.range.get_end() &&
@@ -268,8 +236,8 @@ Future<Result<std::vector<MapEntry>>> BlockReader::load_entries(Lookup lookup, S
   absl::InlinedVector<std::pair<BlockRange, Future<Result<Buffer>>>, 1> leaves;
   leaves.reserve(lookup.page_indexes.size());
   for (const std::size_t index : lookup.page_indexes) {
-    leaves.emplace_back(context_.tree->get_leaf_range(index).intersect(lookup.range),
-                        get_leaf(context_.tree->leaves[index], store));
+    leaves.emplace_back(context_.map.tree->get_leaf_range(index).intersect(lookup.range),
+                        get_leaf(context_.map.tree->leaves[index], store));
   }
   for (std::pair<BlockRange, Future<Result<Buffer>>>& leaf : leaves) {
     const Result<Buffer> page = co_await leaf.second;
@@ -288,11 +256,11 @@ Future<Result<std::vector<MapEntry>>> BlockReader::load_entries(Lookup lookup, S
 }
 
 Future<Result<std::vector<Extent>>> BlockReader::read_blocks(BlockRange range, ReadSource source) {
-  if (!context_.tree || !is_valid_range(range) || source.generations->empty()) {
+  if (!context_.map.tree || !is_valid_range(range) || source.generations->empty()) {
     const Status status = co_await prepare_read(range, source);
     CO_RETURN_IF_ERROR(status);
   }
-  const ReadGuard guard(context_);
+  const DeletionQueue::ReadGuard guard(context_.deletions);
   // A revert replaces the volume's generations.
   const std::shared_ptr<const GenerationSet> generations = source.generations;
   const Result<std::vector<MapEntry>> entries =
@@ -311,7 +279,7 @@ Future<Result<std::vector<Extent>>> BlockReader::read_blocks(BlockRange range, R
     Extent& extent = plan.extents[plan.extent_indexes[index]];
     if (!buffers[index].is_ok()) {
       // After a failure, uncommitted stripes are dropped and a later holder deletes others.
-      CO_RETURN_IF_ERROR(context_.failure);
+      CO_RETURN_IF_ERROR(context_.commits.get_failure());
       co_return describe_read_error(context_.options.volume_id, extent.range,
                                     buffers[index].get_status());
     }
@@ -327,12 +295,12 @@ Future<Result<WrittenRanges>> BlockReader::find_written_ranges(BlockRange range,
     const Status status = co_await prepare_read(range, source);
     CO_RETURN_IF_ERROR(status);
     BlockRange slice = range;
-    const MapTree& tree = *context_.tree;
+    const MapTree& tree = *context_.map.tree;
     if (const std::size_t last = tree.find_leaf(range.first) + kScanLeafCount - 1;
         last < tree.leaves.size()) {
       slice.count = std::min(slice.count, tree.get_leaf_range(last).get_end() - slice.first);
     }
-    for (const Overlay* overlay : list_overlays(context_)) {
+    for (const Overlay* overlay : context_.map.list_overlays()) {
       slice = overlay->limit_range(slice, kScanEntryCount);
     }
     const std::shared_ptr<const GenerationSet> generations = source.generations;
@@ -358,7 +326,7 @@ Future<Result<WrittenRanges>> BlockReader::find_written_ranges_by_leaf(BlockRang
                                                                        ReadSource source) {
   WrittenRanges ranges;
   while (range.count > 0) {
-    const MapTree& tree = *context_.tree;
+    const MapTree& tree = *context_.map.tree;
     const BlockRange part = tree.get_leaf_range(tree.find_leaf(range.first)).intersect(range);
     range = {part.get_end(), range.count - part.count};
     Result<WrittenRanges> written = co_await find_written_ranges(part, source);
@@ -411,17 +379,18 @@ Future<Result<std::vector<BlockRange>>> BlockReader::find_inherited_ranges(Block
   Status status = co_await prepare_lookup(range);
   CO_RETURN_IF_ERROR(status);
   range.count =
-      std::clamp(get_lower_block_count(context_.root), range.first, range.get_end()) - range.first;
+      std::clamp(get_lower_block_count(context_.commits.get_root()), range.first, range.get_end()) -
+      range.first;
   // An entry must not be judged by an older catalog, which lacks the snapshots that precede it.
-  std::shared_ptr<const proto::SnapshotCatalog> catalog = context_.catalog;
+  std::shared_ptr<const proto::SnapshotCatalog> catalog = context_.map.catalog;
   GenerationTree tree(*catalog);
   if (!tree.has_state_without_version({})) {
     co_return std::vector<BlockRange>();
   }
   std::vector<BlockRange> covered;
   const auto add_segment = [&](BlockRange segment, Versions versions) {
-    if (catalog != context_.catalog) {
-      catalog = context_.catalog;
+    if (catalog != context_.map.catalog) {
+      catalog = context_.map.catalog;
       tree = GenerationTree(*catalog);
     }
     if (!tree.has_state_without_version(versions)) {
@@ -434,9 +403,9 @@ Future<Result<std::vector<BlockRange>>> BlockReader::find_inherited_ranges(Block
 }
 
 Future<Result<MapDigest>> BlockReader::compute_map_digest() {
-  const Semaphore::Permit permit = co_await context_.commit_mutex.acquire();
-  CO_RETURN_IF_ERROR(context_.failure);
-  MapDigest digest{get_root_version(context_.root)};
+  const Semaphore::Permit permit = co_await context_.commits.acquire_mutex();
+  CO_RETURN_IF_ERROR(context_.commits.get_failure());
+  MapDigest digest{context_.commits.get_version()};
   const auto add_segment = [&digest](BlockRange segment, Versions versions) {
     for (const MapEntry* entry : versions) {
       digest.value += hash_entry(entry->clip_to_range(segment));

@@ -16,14 +16,15 @@ Result<CatalogPointer> prepare_changes(const VolumeContext& context,
   if (changes.ByteSizeLong() == 0) {
     return CatalogPointer();
   }
-  const auto catalog = std::make_shared<proto::SnapshotCatalog>(*context.catalog);
+  const auto catalog = std::make_shared<proto::SnapshotCatalog>(*context.map.catalog);
   RETURN_IF_ERROR(apply_root_changes(changes, root, *catalog));
-  return catalog->SerializeAsString() == context.catalog->SerializeAsString() ? nullptr : catalog;
+  return catalog->SerializeAsString() == context.map.catalog->SerializeAsString() ? nullptr
+                                                                                  : catalog;
 }
 
 void add_changes(CommitRecord& record, const VolumeContext& context, const proto::Root& next_root,
                  const proto::RootChanges& changes) {
-  record.generation = get_open_generation(context.root);
+  record.generation = get_open_generation(context.commits.get_root());
   record.sequence = Sequence{next_root.destaged_sequence()};
   record.changes = changes;
   // Only the root holds keys, so that a rotation or a tombstone removes their old wrappings.
@@ -34,12 +35,12 @@ void add_changes(CommitRecord& record, const VolumeContext& context, const proto
   record.changes.DiscardUnknownFields();
 }
 
-// The caller holds commit_mutex until the record is published.
+// The caller holds the mutex of the commits until the record is published.
 LoadedCommitRecord create_record(const VolumeContext& context,
                                  std::span<const StripeDescriptor> stripes,
                                  const OverlayContents& contents) {
-  LoadedCommitRecord loaded{{.number = context.get_record_number() + 1,
-                             .predecessor = get_last_commit(context.root),
+  LoadedCommitRecord loaded{{.number = context.commits.get_record_number() + 1,
+                             .predecessor = get_last_commit(context.commits.get_root()),
                              .zero_entries = contents.zero_entries}};
   for (const StripeDescriptor& stripe : stripes) {
     loaded.record.added_stripes.push_back({stripe, contents.get_referenced_pages(stripe.ordinal)});
@@ -72,19 +73,19 @@ Future<Result<StoredStripe>> write_in_own_stripes(VolumeContext& context,
 Future<Status> publish_record(VolumeContext& context, const proto::Root& root,
                               const LoadedCommitRecord& loaded, const Overlay& changes,
                               CatalogPointer catalog) {
-  context.applied_version = get_root_version(context.root);
+  context.commits.begin_record();
   std::vector<StripeDescriptor> added_stripes;
   added_stripes.reserve(loaded.record.added_stripes.size());
   for (const auto& [descriptor, applied_pages] : loaded.record.added_stripes) {
     added_stripes.push_back(descriptor);
   }
-  const Status status = co_await context.publish_root(root, added_stripes, loaded.record_stripes);
+  const Status status =
+      co_await context.commits.publish_root(root, added_stripes, loaded.record_stripes);
   CO_RETURN_IF_ERROR(status);
   if (catalog) {
-    context.set_catalog(std::move(catalog));
+    context.map.set_catalog(std::move(catalog));
   }
-  co_await apply_overlay(context.loop, changes, context.committed);
-  context.applied_version.reset();
+  co_await apply_overlay(context.loop, changes, context.map.committed);
   context.add_record(loaded);
   context.update_memory_usage();
   co_return Status{};
@@ -111,21 +112,22 @@ Future<Result<CommitState>> commit_guest_blocks(VolumeContext& context, StripeBa
                                                 Sequence acknowledged_sequence,
                                                 std::uint64_t size_bytes,
                                                 const proto::RootChanges& changes) {
-  const OverlayContents contents = co_await summarize_overlay(context.loop, context.sealed);
+  const OverlayContents contents = co_await summarize_overlay(context.loop, context.map.sealed);
   if (batch.has_stripes_of_other_keys()) {
     batch.close_stripe();
   }
   while (true) {
     co_await batch.wait_for_writes();
-    const Semaphore::Permit permit = co_await context.commit_mutex.acquire();
-    proto::Root root = advance_sequences(context.root, destaged_sequence, acknowledged_sequence);
+    const Semaphore::Permit permit = co_await context.commits.acquire_mutex();
+    proto::Root root =
+        advance_sequences(context.commits.get_root(), destaged_sequence, acknowledged_sequence);
     root.set_size_bytes(std::max(root.size_bytes(), size_bytes));
     const Result<CatalogPointer> catalog = prepare_changes(context, changes, root);
     CO_RETURN_IF_ERROR(catalog);
-    if (context.sealed.is_empty() && !*catalog) {
-      const Status status = co_await context.publish_root(std::move(root));
+    if (context.map.sealed.is_empty() && !*catalog) {
+      const Status status = co_await context.commits.publish_root(std::move(root));
       CO_RETURN_IF_ERROR(status);
-      co_return get_commit_state(context.root);
+      co_return get_commit_state(context.commits.get_root());
     }
     LoadedCommitRecord loaded = create_record(context, batch.get_written_stripes(), contents);
     add_changes(loaded.record, context, root, changes);
@@ -137,13 +139,13 @@ Future<Result<CommitState>> commit_guest_blocks(VolumeContext& context, StripeBa
                                              ? write_in_open_stripe(batch, contents, loaded.record)
                                              : write_in_own_stripes(context, loaded);
     const Result<StoredStripe> last_stripe = co_await write;
-    CO_RETURN_IF_ERROR(context.failure);
+    CO_RETURN_IF_ERROR(context.commits.get_failure());
     if (last_stripe.is_ok()) {
       set_last_commit(root, *last_stripe);
       const Status status =
-          co_await publish_record(context, root, loaded, context.sealed, *catalog);
+          co_await publish_record(context, root, loaded, context.map.sealed, *catalog);
       CO_RETURN_IF_ERROR(status);
-      co_return get_commit_state(context.root);
+      co_return get_commit_state(context.commits.get_root());
     }
     // Other commits proceed while the data is written without the record.
     COUNT_PROBE("stripe_volume.separated_record");
@@ -152,15 +154,15 @@ Future<Result<CommitState>> commit_guest_blocks(VolumeContext& context, StripeBa
 }
 
 Status validate_changes(const VolumeContext& context, const proto::RootChanges& changes) {
-  proto::Root root = context.root;
+  proto::Root root = context.commits.get_root();
   return prepare_changes(context, changes, root).get_status();
 }
 
 Future<Result<CommitState>> commit_root_changes(VolumeContext& context,
                                                 const proto::RootChanges& changes) {
-  const Semaphore::Permit permit = co_await context.commit_mutex.acquire();
-  CO_RETURN_IF_ERROR(context.failure);
-  proto::Root root = context.root;
+  const Semaphore::Permit permit = co_await context.commits.acquire_mutex();
+  CO_RETURN_IF_ERROR(context.commits.get_failure());
+  proto::Root root = context.commits.get_root();
   root.set_size_bytes(std::max(root.size_bytes(), changes.size_bytes()));
   const Result<CatalogPointer> catalog = prepare_changes(context, changes, root);
   CO_RETURN_IF_ERROR(catalog);
@@ -174,10 +176,10 @@ Future<Result<CommitState>> commit_root_changes(VolumeContext& context,
     const Overlay no_entries;
     status = co_await publish_record(context, root, loaded, no_entries, *catalog);
   } else {
-    status = co_await context.publish_root(std::move(root));
+    status = co_await context.commits.publish_root(std::move(root));
   }
   CO_RETURN_IF_ERROR(status);
-  co_return get_commit_state(context.root);
+  co_return get_commit_state(context.commits.get_root());
 }
 
 Future<Status> commit_relocations(VolumeContext& context, StripeBatch& batch,
@@ -186,11 +188,11 @@ Future<Status> commit_relocations(VolumeContext& context, StripeBatch& batch,
   batch.close_stripe();
   co_await batch.wait_for_writes();
   CO_RETURN_IF_ERROR(batch.get_status());
-  const Semaphore::Permit permit = co_await context.commit_mutex.acquire();
+  const Semaphore::Permit permit = co_await context.commits.acquire_mutex();
   Overlay changes;
   for (BlockRange remainder = kAllBlocks; remainder.count > 0;) {
     for (const MapEntry& entry : relocations.list_next_slice(remainder)) {
-      if (context.committed.find_location(entry)) {
+      if (context.map.committed.find_location(entry)) {
         COUNT_PROBE("stripe_volume.skipped_relocation");
       } else {
         changes.assign_entry(entry);
@@ -204,7 +206,7 @@ Future<Status> commit_relocations(VolumeContext& context, StripeBatch& batch,
   const Result<StoredStripe> last_stripe =
       co_await write_in_own_stripes(context, loaded, batch.fails_without_space());
   CO_RETURN_IF_ERROR(last_stripe);
-  proto::Root root = context.root;
+  proto::Root root = context.commits.get_root();
   set_last_commit(root, *last_stripe);
   co_return co_await publish_record(context, root, loaded, changes, nullptr);
 }

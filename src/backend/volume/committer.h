@@ -8,8 +8,9 @@
 
 namespace twinblk::stripe {
 
-// Makes `context.sealed`, whose blocks are in `batch`, the volume's state at `destaged_sequence`.
-// It waits for the batch's writes. validate_changes() accepts `changes` until it completes.
+// Makes `context.map.sealed`, whose blocks are in `batch`, the volume's state at
+// `destaged_sequence`. It waits for the batch's writes. validate_changes() accepts `changes` until
+// it completes.
 Future<Result<CommitState>> commit_guest_blocks(VolumeContext& context, StripeBatch& batch,
                                                 Sequence destaged_sequence,
                                                 Sequence acknowledged_sequence,

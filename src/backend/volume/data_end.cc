@@ -20,7 +20,7 @@ Future<Result<std::uint64_t>> find_data_end(EventLoop& loop, StripeStore& store,
   CO_RETURN_IF_ERROR(status);
   BlockReader reader(context);
   const ReadSource source{
-      store, std::make_shared<GenerationSet>(list_volume_generations(*context.catalog))};
+      store, std::make_shared<GenerationSet>(list_volume_generations(*context.map.catalog))};
   std::uint64_t data_end = min_block;
   for (std::uint64_t end = kMaxVolumeSizeBytes / kBlockSize; end > data_end;) {
     const std::uint64_t first = end - std::min(end - data_end, kWindowBlockCount);

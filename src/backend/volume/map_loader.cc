@@ -32,7 +32,7 @@ Status validate_ordinals(const VolumeContext& context, const Checkpoint& checkpo
         std::ranges::lower_bound(checkpoint.live_stripes, ordinal, {}, &StripeDescriptor::ordinal);
     return found != checkpoint.live_stripes.end() && found->ordinal == ordinal ? &*found : nullptr;
   };
-  const Ordinal limit{context.root.next_stripe_ordinal()};
+  const Ordinal limit{context.commits.get_root().next_stripe_ordinal()};
   bool is_valid = checkpoint.live_stripes.empty() || checkpoint.live_stripes.back().ordinal < limit;
   absl::flat_hash_set<Ordinal> changed;
   for (const LoadedCommitRecord& loaded : records) {
@@ -49,31 +49,32 @@ Status validate_ordinals(const VolumeContext& context, const Checkpoint& checkpo
 }
 
 void adopt_checkpoints(VolumeContext& context, std::vector<StoredStripe> record_parts) {
-  const std::optional<StoredStripe> latest = get_checkpoint(context.root);
+  const std::optional<StoredStripe> latest = get_checkpoint(context.commits.get_root());
   if (!latest) {
     return;
   }
-  const RootVersion version = get_root_version(context.root);
-  const StripePointer anchored = decode_stripe_pointer(context.root.anchored_checkpoint());
-  if (context.root.has_anchored_checkpoint() && anchored != latest->pointer) {
-    context.checkpoints.push_back({version, anchored, {{anchored}}});
+  const RootVersion version = context.commits.get_version();
+  const StripePointer anchored =
+      decode_stripe_pointer(context.commits.get_root().anchored_checkpoint());
+  if (context.commits.get_root().has_anchored_checkpoint() && anchored != latest->pointer) {
+    context.deletions.add_checkpoint({{version}, anchored, {{anchored}}});
   }
   record_parts.push_back(*latest);
-  context.checkpoints.push_back({version, latest->pointer, std::move(record_parts)});
+  context.deletions.add_checkpoint({{version}, latest->pointer, std::move(record_parts)});
 }
 
 // A later holder, or the writer of a reader's root, may have deleted the stripes that a load needs.
 Future<Result<bool>> check_root_is_current(VolumeContext& context) {
   const Result<proto::Root> root = co_await context.root_register.read_root();
   CO_RETURN_IF_ERROR(root);
-  co_return get_root_version(*root) <= get_root_version(context.root);
+  co_return get_root_version(*root) <= context.commits.get_version();
 }
 
 // Skips the entries of the records above `max_generation`. It changes `context` only if it
 // succeeds.
 Future<Status> load_entries(VolumeContext& context, Generation max_generation) {
   Result<LoadedCheckpoint> loaded = LoadedCheckpoint{};
-  if (const std::optional<StoredStripe> stripe = get_checkpoint(context.root)) {
+  if (const std::optional<StoredStripe> stripe = get_checkpoint(context.commits.get_root())) {
     loaded = co_await read_checkpoint(context.store, stripe->pointer, Traffic::kGuestRead);
     CO_RETURN_IF_ERROR(loaded);
   }
@@ -102,7 +103,7 @@ Future<Status> load_entries(VolumeContext& context, Generation max_generation) {
     const Result<bool> is_current = co_await check_root_is_current(context);
     if (is_current.is_ok() && *is_current) {
       tree = co_await read_tree(context, checkpoint,
-                                find_checkpoint_generation(context.root, records));
+                                find_checkpoint_generation(context.commits.get_root(), records));
     }
   }
   CO_RETURN_IF_ERROR(tree);
@@ -113,14 +114,14 @@ Future<Status> load_entries(VolumeContext& context, Generation max_generation) {
       co_await context.loop.yield();
     }
   }
-  context.checkpoint_record_number = checkpoint.record_number;
+  context.commits.record_checkpoint(checkpoint.record_number);
   for (const LoadedCommitRecord& record : records) {
     context.add_record(record);
   }
   adopt_checkpoints(context, std::move(loaded->record_parts));
-  context.committed = std::move(entries.overlay);
-  context.tree = std::move(*tree);
-  context.set_catalog(catalog);
+  context.map.committed = std::move(entries.overlay);
+  context.map.tree = std::move(*tree);
+  context.map.set_catalog(catalog);
   context.update_memory_usage();
   co_return Status{};
 }
@@ -134,9 +135,10 @@ constexpr std::array kLoadSteps = {load_all_entries, load_live_bitmaps};
 // A later holder may have deleted the stripes that the load needs.
 Future<> detect_fence(VolumeContext& context) {
   const Result<proto::Root> root = co_await context.root_register.read_root();
-  if (root.is_ok() && root->epoch() > context.root.epoch()) {
-    context.record_failure(make_error(ErrorCode::kFenced, "volume_id={}: the root has epoch={}",
-                                      context.options.volume_id, root->epoch()));
+  if (root.is_ok() && root->epoch() > context.commits.get_root().epoch()) {
+    context.commits.record_failure(make_error(ErrorCode::kFenced,
+                                              "volume_id={}: the root has epoch={}",
+                                              context.options.volume_id, root->epoch()));
   }
 }
 
@@ -146,7 +148,8 @@ Future<Status> load_snapshot_map(VolumeContext& context, std::uint64_t snapshot_
   if (snapshot_id == kRemainingStateId) {
     co_return co_await load_remaining_state(context);
   }
-  const Status status = co_await load_entries(context, get_open_generation(context.root) - 1);
+  const Status status =
+      co_await load_entries(context, get_open_generation(context.commits.get_root()) - 1);
   if (is_loss(status)) {
     const Result<bool> is_current = co_await check_root_is_current(context);
     if (!is_current.is_ok() || !*is_current) {
@@ -154,12 +157,12 @@ Future<Status> load_snapshot_map(VolumeContext& context, std::uint64_t snapshot_
     }
     const Status damaged_status = co_await load_damaged_map(context, snapshot_id);
     CO_RETURN_IF_ERROR(damaged_status);
-    context.load_status = status;
-    co_return find_snapshot(*context.catalog, snapshot_id) != nullptr ? Status{} : status;
+    context.map.load_status = status;
+    co_return find_snapshot(*context.map.catalog, snapshot_id) != nullptr ? Status{} : status;
   }
   CO_RETURN_IF_ERROR(status);
   // No checkpoint frees a reader's overlay.
-  context.frozen = std::exchange(context.committed, {});
+  context.map.frozen = std::exchange(context.map.committed, {});
   context.update_memory_usage();
   co_return Status{};
 }
@@ -180,17 +183,17 @@ Future<Result<bool>> check_map_is_lost(EventLoop& loop, StripeStore& store,
 Future<> load_map(VolumeContext& context) {
   Backoff backoff(milliseconds(100), kMaxRetryInterval);
   for (const auto load_part : kLoadSteps) {
-    while (context.failure.is_ok()) {
+    while (context.commits.get_failure().is_ok()) {
       const Status status = co_await load_part(context);
       if (!status.is_ok()) {
         COUNT_PROBE("stripe_volume.failed_load");
         spdlog::warn("volume_id={}: cannot load the map: {}", context.options.volume_id, status);
         if (status.get_code() == ErrorCode::kUnsupported) {
-          context.record_failure(status);
+          context.commits.record_failure(status);
         }
         co_await detect_fence(context);
       }
-      context.load_status = status;
+      context.map.load_status = status;
       context.changed.notify_all();
       if (status.is_ok()) {
         break;
@@ -201,11 +204,11 @@ Future<> load_map(VolumeContext& context) {
 }
 
 Future<> watch_lost_index_pages(VolumeContext& context) {
-  while (context.failure.is_ok() && !context.tree->lost_index_pages.empty()) {
+  while (context.commits.get_failure().is_ok() && !context.map.tree->lost_index_pages.empty()) {
     co_await context.loop.sleep_for(kMaxRetryInterval);
     std::vector<RunRequest> requests;
-    for (const PageReference& page : context.tree->index_pages) {
-      if (std::ranges::count(context.tree->lost_index_pages, page.location) > 0) {
+    for (const PageReference& page : context.map.tree->index_pages) {
+      if (std::ranges::count(context.map.tree->lost_index_pages, page.location) > 0) {
         requests.push_back(context.stripes.create_request(page.location, page.checksum));
       }
     }
@@ -214,9 +217,9 @@ Future<> watch_lost_index_pages(VolumeContext& context) {
     if (std::ranges::any_of(pages, [](const Result<Buffer>& page) {
           return page.is_ok() && decode_index_page(page->get_bytes()).is_ok();
         })) {
-      context.record_failure(make_error(ErrorCode::kFenced,
-                                        "volume_id={}: a lost index page has returned",
-                                        context.options.volume_id));
+      context.commits.record_failure(make_error(ErrorCode::kFenced,
+                                                "volume_id={}: a lost index page has returned",
+                                                context.options.volume_id));
     }
   }
 }

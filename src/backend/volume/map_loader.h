@@ -4,10 +4,10 @@
 
 namespace twinblk::stripe {
 
-// Loads the checkpoint of `context.root` and replays its commit records, which sets `context.tree`,
-// and then loads the live bitmaps. A lost index page fails only the reads of its leaves. It repeats
-// failed attempts, since a drive may return with its contents, and completes when it has succeeded
-// or the volume has failed.
+// Loads the checkpoint of `context.commits.get_root()` and replays its commit records, which sets
+// `context.map.tree`, and then loads the live bitmaps. A lost index page fails only the reads of
+// its leaves. It repeats failed attempts, since a drive may return with its contents, and completes
+// when it has succeeded or the volume has failed.
 Future<> load_map(VolumeContext& context);
 
 // Fails the volume once a lost index page is readable again, so that the next holder loads it.

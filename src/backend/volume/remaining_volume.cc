@@ -18,21 +18,29 @@ namespace {
 
 using Ranges = std::vector<BlockRange>;
 
+proto::Root make_substitute_root() {
+  proto::Root root;
+  // No generation of the stripes is higher.
+  root.set_closed_generation_count(kMaxGeneration / 2);
+  return root;
+}
+
 // The entries of the records for a range of blocks.
 struct MapWindow {
   MapWindow(const VolumeContext& volume, BlockRange initial_range)
-      : context(volume.loop, volume.store, volume.root_register, volume.options, volume.root),
+      : context(volume.loop, volume.store, volume.root_register, volume.options,
+                volume.commits.get_root()),
         range(initial_range) {}
 
   // Drops the second half of the entries, and of the range, if they exceed `max_bytes`.
   void limit_memory(std::uint64_t max_bytes) {
-    if (context.frozen.get_memory_bytes() <= max_bytes) {
+    if (context.map.frozen.get_memory_bytes() <= max_bytes) {
       return;
     }
     COUNT_PROBE("stripe_volume.salvage_window_shrunk");
-    const std::vector<MapEntry> entries = context.frozen.list_entries(range);
-    range = context.frozen.limit_range(range, std::max<std::size_t>(entries.size() / 2, 1));
-    context.frozen = {};
+    const std::vector<MapEntry> entries = context.map.frozen.list_entries(range);
+    range = context.map.frozen.limit_range(range, std::max<std::size_t>(entries.size() / 2, 1));
+    context.map.frozen = {};
     for (const MapEntry& entry : entries) {
       assign_entry(entry);
     }
@@ -40,7 +48,7 @@ struct MapWindow {
 
   void assign_entry(const MapEntry& entry) {
     if (entry.get_range().overlaps(range)) {
-      context.frozen.assign_entry(entry);
+      context.map.frozen.assign_entry(entry);
     }
   }
 
@@ -59,29 +67,29 @@ class OpenRemainingVolume final : public ReadOnlyVolume {
         options_(std::move(options)),
         context_(loop, *store_, *root_register_,
                  {.volume_id = options_.volume_id, .memory = options_.memory},
-                 options_.root.value_or(proto::Root())) {}
+                 options_.root.value_or(make_substitute_root())) {}
 
   // Returns false if no stripe is usable.
   Future<Result<bool>> load_map() {
     Future<Result<bool>> search = options_.root ? find_parts_of_root() : find_parts_without_root();
     const Result<bool> has_stripes = co_await search;
     CO_RETURN_IF_ERROR(has_stripes);
-    Result<std::shared_ptr<MapTree>> tree =
-        co_await read_tree(context_, parts_.checkpoint,
-                           find_checkpoint_generation(context_.root, parts_.chain.records));
+    Result<std::shared_ptr<MapTree>> tree = co_await read_tree(
+        context_, parts_.checkpoint,
+        find_checkpoint_generation(context_.commits.get_root(), parts_.chain.records));
     if (is_loss(tree.get_status())) {
       COUNT_PROBE("stripe_volume.lost_run_salvaged");
       replace_tree_by_summaries();
     } else {
       CO_RETURN_IF_ERROR(tree);
-      context_.tree = *std::move(tree);
-      if (const std::size_t count = context_.tree->lost_index_pages.size();
-          count > 0 && count == context_.tree->index_pages.size()) {
+      context_.map.tree = *std::move(tree);
+      if (const std::size_t count = context_.map.tree->lost_index_pages.size();
+          count > 0 && count == context_.map.tree->index_pages.size()) {
         replace_tree_by_summaries();
       }
     }
     add_stripe_pointers(context_, parts_);
-    context_.set_catalog(std::make_shared<proto::SnapshotCatalog>(derive_catalog(parts_)));
+    context_.map.set_catalog(std::make_shared<proto::SnapshotCatalog>(derive_catalog(parts_)));
     generations_ = std::make_shared<GenerationSet>(list_generations());
     co_return has_stripes;
   }
@@ -135,14 +143,15 @@ class OpenRemainingVolume final : public ReadOnlyVolume {
 
  private:
   Future<Result<bool>> find_parts_of_root() {
-    CO_RETURN_IF_ERROR(validate_root(context_.root));
+    CO_RETURN_IF_ERROR(validate_root(context_.commits.get_root()));
     Result<MapParts> parts = co_await read_named_parts(context_);
     CO_RETURN_IF_ERROR(parts);
     parts_ = *std::move(parts);
     named_record_count_ = parts_.chain.records.size();
     has_lost_part_ = parts_.is_checkpoint_lost || !parts_.chain.status.is_ok();
     if (has_lost_part_) {
-      const Status status = co_await add_found_records(find_last_lost_id(context_.root, parts_));
+      const Status status =
+          co_await add_found_records(find_last_lost_id(context_.commits.get_root(), parts_));
       CO_RETURN_IF_ERROR(status);
     }
     co_return true;
@@ -153,8 +162,6 @@ class OpenRemainingVolume final : public ReadOnlyVolume {
     CO_RETURN_IF_ERROR(checkpoint);
     parts_.checkpoint = checkpoint->value_or(Checkpoint());
     has_lost_part_ = true;
-    // No generation of the stripes is higher.
-    context_.root.set_closed_generation_count(kMaxGeneration / 2);
     const Status status = co_await add_found_records(std::nullopt);
     CO_RETURN_IF_ERROR(status);
     co_return checkpoint->has_value() || !parts_.chain.records.empty();
@@ -174,20 +181,20 @@ class OpenRemainingVolume final : public ReadOnlyVolume {
     parts_.chain.records.insert(parts_.chain.records.begin(),
                                 make_checkpoint_record(parts_.checkpoint));
     has_lost_part_ = true;
-    context_.tree = std::make_shared<MapTree>(
+    context_.map.tree = std::make_shared<MapTree>(
         MapTree{.catalog = std::make_shared<proto::SnapshotCatalog>(parts_.checkpoint.catalog)});
   }
 
   GenerationSet list_generations() const {
     if (options_.snapshot_id == 0) {
-      return *context_.volume_generations;
+      return *context_.map.volume_generations;
     }
     if (!options_.generations.empty()) {
       return options_.generations;
     }
-    const auto* snapshot = find_snapshot(*context_.catalog, options_.snapshot_id);
+    const auto* snapshot = find_snapshot(*context_.map.catalog, options_.snapshot_id);
     // Every snapshot sees these two. A further one could show the volume's later writes.
-    return snapshot != nullptr ? list_snapshot_generations(*context_.catalog, *snapshot)
+    return snapshot != nullptr ? list_snapshot_generations(*context_.map.catalog, *snapshot)
                                : GenerationSet{{kBaseGeneration, kFirstGeneration + 1}};
   }
 
@@ -255,13 +262,13 @@ class OpenRemainingVolume final : public ReadOnlyVolume {
     Future<Status> visit = visit_record_entries(context_, records, apply_entries);
     status = co_await visit;
     CO_RETURN_IF_ERROR(status);
-    const auto tree = std::make_shared<MapTree>(*context_.tree);
+    const auto tree = std::make_shared<MapTree>(*context_.map.tree);
     std::erase_if(tree->leaves, [this](const PageReference& page) {
       return !select_lost_leaves(lost_leaves_, {page.get_first_block(), 1}).empty();
     });
-    tree->deferred = std::exchange(window.context.frozen, {});
-    co_await apply_overlay(context_.loop, context_.tree->deferred, tree->deferred);
-    window.context.tree = tree;
+    tree->deferred = std::exchange(window.context.map.frozen, {});
+    co_await apply_overlay(context_.loop, context_.map.tree->deferred, tree->deferred);
+    window.context.map.tree = tree;
     co_return Status();
   }
 
@@ -273,8 +280,8 @@ class OpenRemainingVolume final : public ReadOnlyVolume {
       const BlockRange part = leaf.range.intersect(range);
       const std::uint64_t min_generation =
           std::min<std::uint64_t>(leaf.max_generation, generations_->back().get_end() - 1);
-      std::vector<MapEntry> entries = window.context.frozen.list_entries(part);
-      context_.tree->deferred.append_entries(part, entries);
+      std::vector<MapEntry> entries = window.context.map.frozen.list_entries(part);
+      context_.map.tree->deferred.append_entries(part, entries);
       Ranges verified;
       for (const MapEntry& entry : list_visible_entries(entries, *generations_)) {
         if (entry.generation >= min_generation) {
@@ -290,14 +297,15 @@ class OpenRemainingVolume final : public ReadOnlyVolume {
   Future<Result<std::shared_ptr<MapWindow>>> load_window(std::uint64_t first_block) {
     const auto window = std::make_shared<MapWindow>(
         context_, BlockRange{first_block, kAllBlocks.count - first_block});
-    window->context.tree = context_.tree;
+    window->context.map.tree = context_.map.tree;
     if (!lost_leaves_.empty()) {
       const Status status = co_await replace_lost_leaves(*window);
       CO_RETURN_IF_ERROR(status);
     }
     const std::span<const LoadedCommitRecord> records = parts_.chain.records;
     const std::span<const LoadedCommitRecord> named_records = records.last(named_record_count_);
-    const Generation named_generation = find_checkpoint_generation(context_.root, named_records);
+    const Generation named_generation =
+        find_checkpoint_generation(context_.commits.get_root(), named_records);
     Ranges verified(has_lost_part_ ? 0 : 1, kAllBlocks);
     const auto apply_entries = [&](const LoadedCommitRecord& loaded,
                                    const Result<std::vector<MapEntry>>& entries) {
@@ -323,7 +331,7 @@ class OpenRemainingVolume final : public ReadOnlyVolume {
     CO_RETURN_IF_ERROR(status);
     window->verified_ranges = merge_ranges(std::move(verified));
     add_stripe_pointers(window->context, parts_);
-    window->context.set_catalog(context_.catalog);
+    window->context.map.set_catalog(context_.map.catalog);
     window->context.update_memory_usage();
     co_return window;
   }

@@ -60,7 +60,7 @@ struct LoadedMap {
   }
 
   bool is_incomplete() const {
-    return !context.load_status.is_ok() || !context.tree->lost_index_pages.empty();
+    return !context.map.load_status.is_ok() || !context.map.tree->lost_index_pages.empty();
   }
 
   VolumeContext context;
@@ -110,8 +110,8 @@ class OpenSnapshotReader final : public SnapshotReader {
   Future<Status> reload_root() override { return update_map(/*needs_current_root=*/true); }
   Future<Status> load_newer_root() override { return update_map(/*needs_current_root=*/false); }
 
-  const proto::Root& get_root() const override { return map_->context.root; }
-  const proto::SnapshotCatalog& get_catalog() const override { return *map_->context.catalog; }
+  const proto::Root& get_root() const override { return map_->context.commits.get_root(); }
+  const proto::SnapshotCatalog& get_catalog() const override { return *map_->context.map.catalog; }
 
  private:
   Status make_missing_snapshot_error(std::uint64_t snapshot_id) const {
@@ -120,7 +120,7 @@ class OpenSnapshotReader final : public SnapshotReader {
   }
 
   Result<GenerationSet> list_generations(const LoadedMap& map, std::uint64_t snapshot_id) const {
-    const proto::SnapshotCatalog& catalog = *map.context.catalog;
+    const proto::SnapshotCatalog& catalog = *map.context.map.catalog;
     if (const auto* snapshot = find_snapshot(catalog, snapshot_id)) {
       return list_snapshot_generations(catalog, *snapshot);
     }
@@ -165,7 +165,8 @@ class OpenSnapshotReader final : public SnapshotReader {
     if (map.pin && extends_pin) {
       extension = map.pin->extend_during_reads(store, attempts.pin_backoff.get_delay());
     }
-    Future<> outdated = wait_until_outdated(store, get_root_version(map.context.root), attempts);
+    Future<> outdated =
+        wait_until_outdated(store, get_root_version(map.context.commits.get_root()), attempts);
     co_await wait_for_any(attempt, outdated);
   }
 

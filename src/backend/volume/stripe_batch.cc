@@ -24,17 +24,16 @@ constexpr Duration kMaxSpaceRetryDelay = milliseconds(250);
 
 Future<Result<StoredStripe>> attempt_write(VolumeContext& context, std::vector<BlockData> pages,
                                            StripeWriteOptions options) {
-  const StripeId id{context.options.volume_id, Epoch{context.root.epoch()},
-                    WriterId{context.root.writer_id()}, context.next_counter++};
-  return context.store.write_stripe(id, std::move(pages), options);
+  return context.store.write_stripe(context.commits.allocate_stripe_id(), std::move(pages),
+                                    options);
 }
 
 void record_failed_write(VolumeContext& context, const Status& status) {
   COUNT_PROBE("stripe_volume.failed_stripe_write");
   spdlog::debug("volume_id={}: a stripe write failed: {}", context.options.volume_id, status);
-  context.has_uncovered_stripes = true;
+  context.commits.record_failed_write();
   if (status.get_code() == ErrorCode::kFenced || status.get_code() == ErrorCode::kCorruption) {
-    context.record_failure(status);
+    context.commits.record_failure(status);
   }
 }
 
@@ -42,7 +41,7 @@ Future<Result<StoredStripe>> write_pages(VolumeContext& context, std::vector<Blo
                                          StripeWriteOptions options) {
   Backoff backoff(milliseconds(1), milliseconds(1000));
   int refusal_count = 0;
-  while (context.failure.is_ok()) {
+  while (context.commits.get_failure().is_ok()) {
     Result<StoredStripe> stored = co_await attempt_write(context, pages, options);
     if (stored.is_ok()) {
       co_return std::move(stored);
@@ -57,7 +56,7 @@ Future<Result<StoredStripe>> write_pages(VolumeContext& context, std::vector<Blo
     }
     co_await context.loop.sleep_for(delay);
   }
-  co_return context.failure;
+  co_return context.commits.get_failure();
 }
 
 BlockData encode_required_tail(const StripeTail& tail) {
@@ -81,7 +80,7 @@ void count_written_stripe(StripeBatch::Contents contents, std::uint32_t page_cou
 }  // namespace
 
 StripeBuffer::StripeBuffer(VolumeContext& context)
-    : context_(context), ordinal_{context.next_ordinal++} {
+    : context_(context), ordinal_(context.commits.allocate_ordinal()) {
   context_.unwritten_stripes[ordinal_] = this;
 }
 
@@ -109,9 +108,7 @@ BlockData StripeBuffer::get_page(std::uint32_t page) const {
 }
 
 StripeBatch::StripeBatch(VolumeContext& context, Contents contents)
-    : context_(context),
-      contents_(contents),
-      first_counter_(context.open_batch_counters.insert(context.next_counter)) {}
+    : context_(context), contents_(contents), open_batch_(context.commits) {}
 
 void StripeBatch::select_key(std::uint32_t key_id) {
   if (key_id == key_id_) {
@@ -231,7 +228,7 @@ Future<> StripeBatch::delete_written_stripes() {
 }
 
 Future<Result<StripeDescriptor>> StripeBatch::write_with_record(Bytes record) {
-  CO_RETURN_IF_ERROR(context_.failure);
+  CO_RETURN_IF_ERROR(context_.commits.get_failure());
   const StripeTail contents{
       .summary = open_stripe_->get_summary(), .record = std::move(record), .key_id = key_id_};
   std::optional<BlockData> tail =

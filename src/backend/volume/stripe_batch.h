@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <map>
 #include <memory>
-#include <set>
 #include <vector>
 
 #include "backend/volume/volume_context.h"
@@ -49,7 +48,6 @@ class StripeBatch {
   StripeBatch(VolumeContext& context, Contents contents);
   StripeBatch(const StripeBatch&) = delete;
   StripeBatch& operator=(const StripeBatch&) = delete;
-  ~StripeBatch() { context_.open_batch_counters.erase(first_counter_); }
 
   // Selects the key of the next blocks. A stripe has one key, so each key has its own open stripe.
   void select_key(std::uint32_t key_id);
@@ -96,7 +94,7 @@ class StripeBatch {
 
   VolumeContext& context_;
   Contents contents_;
-  std::multiset<std::uint64_t>::iterator first_counter_;
+  const CommitLog::OpenBatch open_batch_;
   Ordinal origin_{kMaxOrdinal};
   GroupId group_id_{};
   Status status_;

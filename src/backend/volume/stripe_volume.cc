@@ -48,16 +48,16 @@ class OpenStripeVolume final : public StripeVolume {
   OpenStripeVolume(EventLoop& loop, StripeStore& store, RootRegister& root_register,
                    VolumeOptions options, proto::Root root)
       : context_(loop, store, root_register, std::move(options), std::move(root)) {
-    root_register.set_commit_check([this] { return context_.confirm_added_stripes(); });
+    root_register.set_commit_check([this] { return context_.commits.confirm_added_stripes(); });
   }
   ~OpenStripeVolume() override { context_.root_register.set_commit_check(nullptr); }
 
   Future<Result<std::vector<Extent>>> read(BlockRange range) override {
-    return reader_.read_blocks(range, {context_.store, context_.volume_generations});
+    return reader_.read_blocks(range, {context_.store, context_.map.volume_generations});
   }
 
   Future<Result<WrittenRanges>> find_written_ranges(BlockRange range) override {
-    return reader_.find_written_ranges(range, {context_.store, context_.volume_generations});
+    return reader_.find_written_ranges(range, {context_.store, context_.map.volume_generations});
   }
 
   // A snapshot ends a commit, so an entry needs only its generation.
@@ -67,7 +67,7 @@ class OpenStripeVolume final : public StripeVolume {
 
   Future<> discard_staged_extents() override {
     const Semaphore::Permit permit = co_await staging_mutex_.acquire();
-    context_.staged = {};
+    context_.map.staged = {};
     context_.update_memory_usage();
     if (batch_) {
       discarded_batches_.add_task(delete_uncommitted_stripes(context_, std::move(batch_)));
@@ -101,23 +101,26 @@ class OpenStripeVolume final : public StripeVolume {
   Future<Result<proto::SnapshotCatalog>> get_catalog() override {
     const Status status = co_await reader_.prepare_lookup(kAllBlocks);
     CO_RETURN_IF_ERROR(status);
-    co_return *context_.catalog;
+    co_return *context_.map.catalog;
   }
 
-  const proto::Root& get_root() const override { return context_.root; }
+  const proto::Root& get_root() const override { return context_.commits.get_root(); }
 
-  CommitState get_commit_state() const override { return stripe::get_commit_state(context_.root); }
+  CommitState get_commit_state() const override {
+    return stripe::get_commit_state(context_.commits.get_root());
+  }
 
-  Status get_failure() const override { return context_.failure; }
+  Status get_failure() const override { return context_.commits.get_failure(); }
 
   Status get_map_status() const override {
-    return !context_.tree && is_loss(context_.load_status) ? context_.load_status : Status();
+    return !context_.map.tree && is_loss(context_.map.load_status) ? context_.map.load_status
+                                                                   : Status();
   }
 
   Future<CommitState> wait_for_commit(RootVersion version) override {
     const ErrorCode map_code = get_map_status().get_code();
-    while ((get_root_version(context_.root) <= version || is_applying_commit()) &&
-           context_.failure.is_ok() && get_map_status().get_code() == map_code) {
+    while ((context_.commits.get_version() <= version || is_applying_commit()) &&
+           context_.commits.get_failure().is_ok() && get_map_status().get_code() == map_code) {
       co_await context_.changed.wait();
     }
     co_return get_commit_state();
@@ -138,19 +141,16 @@ class OpenStripeVolume final : public StripeVolume {
   std::optional<std::uint64_t> get_plaintext_bytes() const override {
     const std::uint64_t size_bytes =
         context_.stripes.get_totals().plaintext_page_count * kBlockSize;
-    return context_.tree ? std::optional(size_bytes) : std::nullopt;
+    return context_.map.tree ? std::optional(size_bytes) : std::nullopt;
   }
 
-  bool is_applying_commit() const override {
-    return context_.applied_version && *context_.applied_version != get_root_version(context_.root);
-  }
+  bool is_applying_commit() const override { return context_.commits.is_applying_record(); }
 
   void record_anchor(RootVersion version) override {
     // Another holder's anchor says nothing about this one's commits.
-    const RootVersion current = get_root_version(context_.root);
-    if (version.epoch == current.epoch && version <= current && version > context_.anchor) {
-      context_.anchor = version;
-      context_.changed.notify_all();
+    const RootVersion current = context_.commits.get_version();
+    if (version.epoch == current.epoch && version <= current) {
+      context_.deletions.record_anchor(version);
     }
   }
 
@@ -162,19 +162,17 @@ class OpenStripeVolume final : public StripeVolume {
                       totals.page_count * kBlockSize,
                       totals.data_raw_bytes + totals.map_raw_bytes,
                       context_.stripes.get_stripe_count(),
-                      context_.tree ? context_.tree->snapshot_block_count * kBlockSize : 0,
-                      context_.tree != nullptr};
+                      context_.map.tree ? context_.map.tree->snapshot_block_count * kBlockSize : 0,
+                      context_.map.tree != nullptr};
     const auto add_stripe = [&usage](const StoredStripe& stripe) {
       usage.stored_bytes += stripe.pointer.page_count * kBlockSize;
       usage.raw_bytes += stripe.code.get_raw_bytes(stripe.pointer.page_count);
       ++usage.stripe_count;
     };
-    for (const ReplayedRecord& record : context_.records) {
+    for (const ReplayedRecord& record : context_.commits.get_records()) {
       std::ranges::for_each(record.record_stripes, add_stripe);
     }
-    if (!context_.checkpoints.empty()) {
-      std::ranges::for_each(context_.checkpoints.back().stripes, add_stripe);
-    }
+    std::ranges::for_each(context_.deletions.get_last_checkpoint_stripes(), add_stripe);
     return usage;
   }
 
@@ -186,9 +184,9 @@ class OpenStripeVolume final : public StripeVolume {
   Future<T> fail_if_abandoned(Future<T> operation) {
     const absl::Cleanup detect_abandonment = [this, &operation] {
       if (!operation.is_ready()) {
-        context_.record_failure(make_error(ErrorCode::kFailedPrecondition,
-                                           "volume_id={}: a write or a commit was abandoned",
-                                           context_.options.volume_id));
+        context_.commits.record_failure(make_error(
+            ErrorCode::kFailedPrecondition, "volume_id={}: a write or a commit was abandoned",
+            context_.options.volume_id));
       }
     };
     co_return co_await operation;
@@ -209,10 +207,10 @@ class OpenStripeVolume final : public StripeVolume {
 
   // Completes when the map is loaded, or with the volume's failure.
   Future<Status> wait_for_map() {
-    while (!context_.tree && context_.failure.is_ok()) {
+    while (!context_.map.tree && context_.commits.get_failure().is_ok()) {
       co_await context_.changed.wait();
     }
-    co_return context_.failure;
+    co_return context_.commits.get_failure();
   }
 
   Future<Result<CommitState>> commit_changes_alone(proto::RootChanges changes) {
@@ -232,11 +230,11 @@ class OpenStripeVolume final : public StripeVolume {
     // The load reads the root, which must not change meanwhile.
     Status status = co_await wait_for_map();
     CO_RETURN_IF_ERROR(status);
-    const Semaphore::Permit permit = co_await context_.commit_mutex.acquire();
-    if (may_lower || to_integer(sequence) > context_.root.acknowledged_sequence()) {
-      proto::Root root = context_.root;
+    const Semaphore::Permit permit = co_await context_.commits.acquire_mutex();
+    if (may_lower || to_integer(sequence) > context_.commits.get_root().acknowledged_sequence()) {
+      proto::Root root = context_.commits.get_root();
       root.set_acknowledged_sequence(to_integer(sequence));
-      status = co_await context_.publish_root(std::move(root));
+      status = co_await context_.commits.publish_root(std::move(root));
       CO_RETURN_IF_ERROR(status);
     }
     co_return get_commit_state();
@@ -289,11 +287,12 @@ class OpenStripeVolume final : public StripeVolume {
   Future<Status> stage_in_order(std::vector<Extent> extents) {
     const Semaphore::Permit permit = co_await staging_mutex_.acquire();
     CO_RETURN_IF_ERROR(validate_extents(extents));
-    for (std::size_t index = 0; index < extents.size() && context_.failure.is_ok(); ++index) {
+    for (std::size_t index = 0; index < extents.size() && context_.commits.get_failure().is_ok();
+         ++index) {
       if (const BlockRange range = extents[index].range; extents[index].is_lost) {
-        context_.staged.assign_entry({narrow_to_32_bits(range.first),
-                                      narrow_to_32_bits(range.count), Location::kLost, 0,
-                                      staging_generation_});
+        context_.map.staged.assign_entry({narrow_to_32_bits(range.first),
+                                          narrow_to_32_bits(range.count), Location::kLost, 0,
+                                          staging_generation_});
       } else if (extents[index].is_zero()) {
         stage_zeroes(extents[index].range);
       } else {
@@ -304,29 +303,29 @@ class OpenStripeVolume final : public StripeVolume {
       }
     }
     context_.update_memory_usage();
-    co_return context_.failure;
+    co_return context_.commits.get_failure();
   }
 
   void stage_zeroes(BlockRange range) {
     const std::uint32_t first = narrow_to_32_bits(range.first);
     const std::uint32_t end = narrow_to_32_bits(range.get_end());
     const std::uint32_t boundary = narrow_to_32_bits(
-        std::clamp<std::uint64_t>(get_lower_block_count(context_.root), first, end));
-    context_.staged.assign_entry(
+        std::clamp<std::uint64_t>(get_lower_block_count(context_.commits.get_root()), first, end));
+    context_.map.staged.assign_entry(
         {first, boundary - first, Location::kZeroed, 0, staging_generation_});
-    context_.staged.assign_entry(
+    context_.map.staged.assign_entry(
         {boundary, end - boundary, Location::kUnwritten, 0, staging_generation_});
   }
 
   Future<> stage_blocks(Extent extent) {
     for (std::uint64_t offset = 0; offset < extent.range.count;) {
-      while (!context_.destage_throttle.has_credit() && context_.failure.is_ok()) {
+      while (!context_.destage_throttle.has_credit() && context_.commits.get_failure().is_ok()) {
         COUNT_PROBE("stripe_volume.delayed_staging");
         co_await context_.changed.wait();
       }
       StripeBatch& batch = get_batch();
       const std::uint64_t count =
-          append_next_blocks(extent, offset, staging_generation_, batch, context_.staged);
+          append_next_blocks(extent, offset, staging_generation_, batch, context_.map.staged);
       offset += count;
       context_.guest_block_count += count;
       context_.destage_throttle.consume_credit(count);
@@ -366,12 +365,12 @@ class OpenStripeVolume final : public StripeVolume {
     Result<Semaphore::Permit> changes_permit = Semaphore::Permit();
     {
       const Semaphore::Permit permit = co_await staging_mutex_.acquire();
-      CO_RETURN_IF_ERROR(context_.failure);
+      CO_RETURN_IF_ERROR(context_.commits.get_failure());
       CHECK(!sealed_batch_, "a commit is already in progress");
-      if (to_integer(destaged_sequence) < context_.root.destaged_sequence()) {
+      if (to_integer(destaged_sequence) < context_.commits.get_root().destaged_sequence()) {
         co_return make_error(ErrorCode::kInvalidArgument,
                              "destaged_sequence={} is below the root's {}", destaged_sequence,
-                             context_.root.destaged_sequence());
+                             context_.commits.get_root().destaged_sequence());
       }
       if (changes.ByteSizeLong() > 0) {
         changes_permit = co_await reserve_changes(changes);
@@ -380,18 +379,18 @@ class OpenStripeVolume final : public StripeVolume {
       staging_generation_ += closes_generation(changes) ? 1 : 0;
       get_batch();
       sealed_batch_ = std::move(batch_);
-      context_.sealed = std::exchange(context_.staged, {});
+      context_.map.sealed = std::exchange(context_.map.staged, {});
     }
     const Status status = co_await wait_for_map();
     CO_RETURN_IF_ERROR(status);
-    if (!context_.sealed.is_empty() || changes.ByteSizeLong() > 0) {
-      co_await scheduler_.wait_for_commit_capacity(!context_.sealed.is_empty());
+    if (!context_.map.sealed.is_empty() || changes.ByteSizeLong() > 0) {
+      co_await scheduler_.wait_for_commit_capacity(!context_.map.sealed.is_empty());
     }
     Result<CommitState> state = co_await commit_guest_blocks(
         context_, *sealed_batch_, destaged_sequence, acknowledged_sequence, size_bytes, changes);
     if (state.is_ok()) {
       sealed_batch_.reset();
-      context_.sealed = {};
+      context_.map.sealed = {};
       context_.update_memory_usage();
     }
     co_return std::move(state);
@@ -401,7 +400,7 @@ class OpenStripeVolume final : public StripeVolume {
   Semaphore staging_mutex_{1};
   Semaphore changes_mutex_{1};
   Semaphore base_mutex_{1};
-  Generation staging_generation_ = get_open_generation(context_.root);
+  Generation staging_generation_ = get_open_generation(context_.commits.get_root());
   std::unique_ptr<StripeBatch> batch_;
   std::unique_ptr<StripeBatch> sealed_batch_;
   BlockReader reader_{context_};

@@ -33,13 +33,13 @@ Future<Result<std::vector<Extent>>> CommittedReader::read_blocks(proto::VolumeRe
     stripe::VolumeContext context(loop_, *store, *root_register, options, *root);
     stripe::BlockReader reader(context);
     const Future<> load = stripe::load_map(context);
-    const stripe::ReadSource source{*store, context.volume_generations};
+    const stripe::ReadSource source{*store, context.map.volume_generations};
     Result<std::vector<Extent>> extents = co_await reader.read_blocks(range, source);
     if (!extents.is_ok()) {
       // The holder deletes the stripes that a later root does not need.
       root = co_await root_register->read_root();
     }
-    if (root.is_ok() && stripe::get_root_version(*root) == stripe::get_root_version(context.root)) {
+    if (root.is_ok() && stripe::get_root_version(*root) == stripe::context.commits.get_version()) {
       co_return std::move(extents);
     }
   }

@@ -62,10 +62,11 @@ class Checkpointer {
 
  private:
   Future<> merge_changes(StripeBatch& batch) {
-    context_.is_merging_leaves = true;
+    context_.map.is_merging_leaves = true;
     context_.update_memory_usage();
-    const PageCounts counts = co_await count_map_pages(PageLists{
-        &context_.tree->leaves, &context_.tree->index_pages, &context_.tree->bitmap_pages});
+    const PageCounts counts = co_await count_map_pages(PageLists{&context_.map.tree->leaves,
+                                                                 &context_.map.tree->index_pages,
+                                                                 &context_.map.tree->bitmap_pages});
     choose_sparse_stripes(counts);
     MergedLeaves merged = co_await merge_leaves(context_, batch, *tree_->catalog, sparse_stripes_);
     tree_->leaves = std::move(merged.leaves);
@@ -78,7 +79,7 @@ class Checkpointer {
   // Keeps the leaves and the index pages, and adds a run.
   Future<> defer_changes(StripeBatch& batch) {
     COUNT_PROBE("stripe_volume.checkpoint_with_runs");
-    const MapTree& previous = *context_.tree;
+    const MapTree& previous = *context_.map.tree;
     tree_->leaves = previous.leaves;
     tree_->index_pages = previous.index_pages;
     tree_->deferred = co_await defer_frozen_entries(context_);
@@ -88,7 +89,7 @@ class Checkpointer {
     if (run_counts.size() < page_count / context_.options.stripe_data_page_count + kMaxRunCount &&
         page_count < tree_->deferred.count_entries() / kMinEntriesPerRunPage + kMaxRunCount) {
       tree_->run_pages = previous.run_pages;
-      co_await write_run(context_.loop, context_.frozen, batch, tree_->run_pages);
+      co_await write_run(context_.loop, context_.map.frozen, batch, tree_->run_pages);
       co_return;
     }
     COUNT_PROBE("stripe_volume.runs_rewritten");
@@ -113,20 +114,16 @@ class Checkpointer {
   }
 
   Future<> freeze_overlay() {
-    const Semaphore::Permit permit = co_await context_.commit_mutex.acquire();
-    context_.frozen = std::exchange(context_.committed, {});
+    const Semaphore::Permit permit = co_await context_.commits.acquire_mutex();
+    context_.map.frozen = std::exchange(context_.map.committed, {});
     context_.update_memory_usage();
     start_live_count_ = context_.stripes.get_totals().live_page_count;
-    tree_->catalog = context_.catalog;
-    tree_->lost_index_pages = context_.tree->lost_index_pages;
-    layer_features_ = get_layer_features(context_.root);
-    checkpoint_.catalog = *context_.catalog;
-    checkpoint_.record_number = context_.get_record_number();
-    checkpoint_.watermark = {Epoch{context_.root.epoch()}, WriterId{context_.root.writer_id()},
-                             context_.open_batch_counters.empty()
-                                 ? context_.next_counter
-                                 : *context_.open_batch_counters.begin()};
-    context_.has_uncovered_stripes = false;
+    tree_->catalog = context_.map.catalog;
+    tree_->lost_index_pages = context_.map.tree->lost_index_pages;
+    layer_features_ = get_layer_features(context_.commits.get_root());
+    checkpoint_.catalog = *context_.map.catalog;
+    checkpoint_.record_number = context_.commits.get_record_number();
+    checkpoint_.watermark = context_.commits.take_watermark();
   }
 
   Future<PageCounts> count_map_pages(PageLists lists) {
@@ -214,12 +211,12 @@ class Checkpointer {
     items.encode_page = [this](std::size_t first_index, std::size_t count) {
       return encode_index_page(std::span(tree_->leaves).subspan(first_index, count));
     };
-    tree_->index_pages = co_await rewrite_pages(batch, context_.tree->index_pages, items);
+    tree_->index_pages = co_await rewrite_pages(batch, context_.map.tree->index_pages, items);
   }
 
   // A stripe whose pages are all live has no stored bitmap.
   Future<> write_bitmap_pages(StripeBatch& batch) {
-    const OverlayContents contents = co_await summarize_overlay(context_.loop, context_.frozen);
+    const OverlayContents contents = co_await summarize_overlay(context_.loop, context_.map.frozen);
     PagedItems items{.page_capacity = kBitmapPageCapacity};
     for (const Ordinal ordinal : context_.stripes.take_removed_ordinals()) {
       items.changed_keys.push_back(to_integer(ordinal));
@@ -230,7 +227,7 @@ class Checkpointer {
       if (stripe.record_number > checkpoint_.record_number) {
         return;
       }
-      const bool is_new = stripe.record_number > context_.checkpoint_record_number;
+      const bool is_new = stripe.record_number > context_.commits.get_checkpoint_record_number();
       if (is_new) {
         // The merge has removed the pages of the overlay's unneeded entries.
         context_.stripes.set_live_pages(
@@ -254,7 +251,7 @@ class Checkpointer {
       }
       return encode_bitmap_page(bitmaps);
     };
-    tree_->bitmap_pages = co_await rewrite_pages(batch, context_.tree->bitmap_pages, items);
+    tree_->bitmap_pages = co_await rewrite_pages(batch, context_.map.tree->bitmap_pages, items);
   }
 
   bool may_have_leaves_of_lost_index_page(const StripeDescriptor& stripe) const {
@@ -284,48 +281,44 @@ class Checkpointer {
   }
 
   Future<Status> publish_checkpoint(const StripeBatch& batch, std::vector<StoredStripe> stripes) {
-    const Semaphore::Permit permit = co_await context_.commit_mutex.acquire();
-    proto::Root root = context_.root;
+    const Semaphore::Permit permit = co_await context_.commits.acquire_mutex();
+    proto::Root root = context_.commits.get_root();
     set_checkpoint(root, stripes.back());
     root.set_checkpoint_layer_features(layer_features_);
-    root.set_has_inexact_bitmaps(context_.has_inexact_bitmaps);
+    root.set_has_inexact_bitmaps(context_.map.has_inexact_bitmaps);
     set_required_features(root);
-    if (context_.get_record_number() == checkpoint_.record_number) {
+    if (context_.commits.get_record_number() == checkpoint_.record_number) {
       root.clear_last_commit();
       root.clear_last_commit_code();
     } else {
       COUNT_PROBE("stripe_volume.commit_during_checkpoint");
     }
-    const Status status =
-        co_await context_.publish_root(std::move(root), batch.get_written_stripes(), stripes);
+    const Status status = co_await context_.commits.publish_root(
+        std::move(root), batch.get_written_stripes(), stripes);
     CO_RETURN_IF_ERROR(status);
     for (const StripeDescriptor& stripe : batch.get_written_stripes()) {
       context_.stripes.add_stripe(stripe, {}, 0);
     }
-    std::vector<StoredStripe> record_stripes;
-    for (; context_.checkpoint_record_number < checkpoint_.record_number;
-         ++context_.checkpoint_record_number) {
-      std::ranges::copy(context_.records.front().record_stripes,
-                        std::back_inserter(record_stripes));
-      context_.records.pop_front();
-    }
-    context_.tree = std::move(tree_);
-    context_.frozen = {};
-    context_.is_merging_leaves = false;
+    const std::vector<StoredStripe> record_stripes =
+        context_.commits.record_checkpoint(checkpoint_.record_number);
+    context_.map.tree = std::move(tree_);
+    context_.map.frozen = {};
+    context_.map.is_merging_leaves = false;
     context_.retire_stripes(dead_stripes_, record_stripes);
     const StripePointer pointer = stripes.back().pointer;
-    context_.checkpoints.push_back(
-        {get_root_version(context_.root), pointer, std::move(stripes), context_.read_generation});
+    context_.deletions.add_checkpoint(
+        {context_.deletions.create_barrier(context_.commits.get_version()), pointer,
+         std::move(stripes)});
     // The new bitmap pages already omit them.
     context_.stripes.take_removed_ordinals();
     context_.update_memory_usage();
     // The live pages are exact only after a merge.
-    if (const bool has_runs = context_.tree->has_runs();
+    if (const bool has_runs = context_.map.tree->has_runs();
         !std::exchange(context_.has_written_checkpoint, true) || !has_runs) {
       context_.garbage.record_checkpoint(
           start_live_count_,
-          context_.count_replayed_entries() +
-              (has_runs ? context_.tree->deferred.count_entries() : 0),
+          context_.commits.count_replayed_entries() +
+              (has_runs ? context_.map.tree->deferred.count_entries() : 0),
           context_.store.get_policy().garbage_allowance);
     }
     COUNT_PROBE("stripe_volume.checkpoint");

@@ -41,8 +41,8 @@ struct VictimBlocks {
 // Uncommitted changes do not count, since a crash drops them (B3).
 bool is_live_entry(const VolumeContext& context, const LiveStripe& stripe, const MapEntry& entry) {
   return stripe.live_pages.has_page(get_page(entry.location)) &&
-         !context.committed.find_location(entry) &&
-         context.tree->deferred.find_location(entry).value_or(entry.location) == entry.location;
+         !context.map.committed.find_location(entry) &&
+         context.map.tree->deferred.find_location(entry).value_or(entry.location) == entry.location;
 }
 
 Future<VictimBlocks> read_live_blocks(VolumeContext& context, const LiveStripe& stripe) {
@@ -126,12 +126,12 @@ class CollectionRound {
   Future<CollectionResult> collect_victims(std::span<const Ordinal> victims) {
     co_await relocate_victims(victims);
     if (relocations_.is_empty() && emptied_stripes_.empty()) {
-      co_return context_.failure.is_ok() ? CollectionResult::kFreedSpace
-                                         : CollectionResult::kNoGain;
+      co_return context_.commits.get_failure().is_ok() ? CollectionResult::kFreedSpace
+                                                       : CollectionResult::kNoGain;
     }
     const Status status =
         co_await commit_relocations(context_, batch_, relocations_, emptied_stripes_);
-    if (!status.is_ok() && context_.failure.is_ok()) {
+    if (!status.is_ok() && context_.commits.get_failure().is_ok()) {
       COUNT_PROBE("stripe_volume.collection_without_space");
       co_await batch_.delete_written_stripes();
       co_return CollectionResult::kNoSpace;
@@ -154,7 +154,8 @@ class CollectionRound {
       block_count += context_.stripes.find_stripe(ordinal)->live_page_count;
     }
     std::unique_ptr<GroupRead> next;
-    while ((next || !victims.empty()) && context_.failure.is_ok() && batch_.get_status().is_ok()) {
+    while ((next || !victims.empty()) && context_.commits.get_failure().is_ok() &&
+           batch_.get_status().is_ok()) {
       update_destage_credit();
       const std::unique_ptr<GroupRead> group =
           next ? std::exchange(next, nullptr) : read_next_group(victims, block_count);

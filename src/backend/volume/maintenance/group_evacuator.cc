@@ -13,12 +13,12 @@ bool GroupEvacuator::is_closed(const StoredStripe& stripe) const {
 }
 
 bool GroupEvacuator::has_closed_record_stripe() const {
-  const auto has_closed_stripe = [this](const std::vector<StoredStripe>& stripes) {
+  const auto has_closed_stripe = [this](std::span<const StoredStripe> stripes) {
     return std::ranges::any_of(stripes, std::bind_front(&GroupEvacuator::is_closed, this));
   };
-  return std::ranges::any_of(context_.records, has_closed_stripe,
+  return std::ranges::any_of(context_.commits.get_records(), has_closed_stripe,
                              &ReplayedRecord::record_stripes) ||
-         (!context_.checkpoints.empty() && has_closed_stripe(context_.checkpoints.back().stripes));
+         has_closed_stripe(context_.deletions.get_last_checkpoint_stripes());
 }
 
 Future<bool> GroupEvacuator::run_step(std::uint64_t max_block_count) {
@@ -32,7 +32,7 @@ Future<bool> GroupEvacuator::run_step(std::uint64_t max_block_count) {
   std::uint64_t block_count = 0;
   // The units of a failed write, and those whose deletion a drive missed, keep their group from
   // being retired until a checkpoint excludes them.
-  bool needs_checkpoint = has_closed_record_stripe() || context_.has_uncovered_stripes ||
+  bool needs_checkpoint = has_closed_record_stripe() || context_.commits.has_uncovered_stripes() ||
                           has_relocated_ || checkpoint_groups_ != context_.closed_groups;
   const auto add_stripe = [&](const LiveStripe& stripe) {
     const bool needs_encryption =
@@ -56,14 +56,14 @@ Future<bool> GroupEvacuator::run_step(std::uint64_t max_block_count) {
     const CollectionResult result = co_await collect_stripes(context_, std::move(round));
     co_return result != CollectionResult::kNoSpace;
   }
-  if (!needs_checkpoint ||
-      (checkpoint_groups_ == context_.closed_groups &&
-       checkpoint_record_number_ == context_.get_record_number() && now < checkpoint_retry_time_)) {
+  if (!needs_checkpoint || (checkpoint_groups_ == context_.closed_groups &&
+                            checkpoint_record_number_ == context_.commits.get_record_number() &&
+                            now < checkpoint_retry_time_)) {
     co_return false;
   }
   has_relocated_ = false;
   checkpoint_groups_ = context_.closed_groups;
-  checkpoint_record_number_ = context_.get_record_number();
+  checkpoint_record_number_ = context_.commits.get_record_number();
   checkpoint_retry_time_ = now + context_.options.idle_interval;
   const Status status = co_await write_checkpoint(context_);
   co_return status.is_ok();

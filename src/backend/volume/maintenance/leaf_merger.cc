@@ -52,7 +52,7 @@ class LeafMerger {
  public:
   LeafMerger(VolumeContext& context, StripeBatch& batch, const proto::SnapshotCatalog& catalog)
       : context_(context),
-        tree_(*context.tree),
+        tree_(*context.map.tree),
         batch_(batch),
         generation_tree_(catalog),
         volume_generations_(list_volume_generations(catalog)),
@@ -94,7 +94,7 @@ class LeafMerger {
     const auto is_page_dirty = [&](const PageReference& page) {
       return may_have_unneeded_entries(page) || sparse_stripes.contains(get_ordinal(page.location));
     };
-    return context_.frozen.overlaps_range(range) || tree_.deferred.overlaps_range(range) ||
+    return context_.map.frozen.overlaps_range(range) || tree_.deferred.overlaps_range(range) ||
            std::ranges::any_of(
                std::span(tree_.leaves).subspan(index, tree_.find_next_leaf(index) - index),
                is_page_dirty);
@@ -221,7 +221,7 @@ class LeafMerger {
     COUNT_PROBE("stripe_volume.deferred_changes");
     spdlog::warn("volume_id={}: the map leaf of block={} count={} is unreadable: {}",
                  context_.options.volume_id, range.first, range.count, status);
-    std::vector<MapEntry> entries = context_.frozen.list_entries(range);
+    std::vector<MapEntry> entries = context_.map.frozen.list_entries(range);
     tree_.deferred.append_entries(range, entries);
     drop_entries(entries, [this](BlockRange segment, Versions versions) {
       for (const MapEntry* entry : versions) {
@@ -281,9 +281,9 @@ class LeafMerger {
   Future<> merge_range(BlockRange range, std::vector<MapEntry> leaf_entries,
                        bool copies_unchanged) {
     while (range.count > 0) {
-      const BlockRange slice = context_.frozen.limit_range(range, kSliceLength);
+      const BlockRange slice = context_.map.frozen.limit_range(range, kSliceLength);
       range = {slice.get_end(), range.count - slice.count};
-      std::vector<MapEntry> changes = context_.frozen.list_entries(slice);
+      std::vector<MapEntry> changes = context_.map.frozen.list_entries(slice);
       tree_.deferred.append_entries(slice, changes);
       if (copies_unchanged) {
         merge_changed_entries(slice, std::move(changes), leaf_entries);

@@ -18,10 +18,10 @@ struct MergedLeaves {
   Overlay deferred;
 };
 
-// Merges `context.frozen` into the leaves of `context.tree`. It drops the entries that are replaced
-// or that no state of `catalog` needs, and removes their pages from the live bitmaps. It appends
-// the new leaves to `batch`, together with copies of those in `sparse_stripes`. A leaf that is
-// unreadable stays, and its changes are deferred.
+// Merges `context.map.frozen` into the leaves of `context.map.tree`. It drops the entries that are
+// replaced or that no state of `catalog` needs, and removes their pages from the live bitmaps. It
+// appends the new leaves to `batch`, together with copies of those in `sparse_stripes`. A leaf that
+// is unreadable stays, and its changes are deferred.
 Future<MergedLeaves> merge_leaves(VolumeContext& context, StripeBatch& batch,
                                   const proto::SnapshotCatalog& catalog,
                                   const absl::flat_hash_set<Ordinal>& sparse_stripes);

@@ -61,7 +61,7 @@ MaintenanceScheduler::MaintenanceScheduler(VolumeContext& context)
 Future<> MaintenanceScheduler::wait_for_step() {
   Future<> step = step_completed_.wait();
   context_.changed.notify_all();
-  while (!step.is_ready() && context_.failure.is_ok()) {
+  while (!step.is_ready() && context_.commits.get_failure().is_ok()) {
     Future<> change = context_.changed.wait();
     co_await wait_for_any(step, change);
   }
@@ -74,7 +74,7 @@ Duration MaintenanceScheduler::compute_commit_interval() const {
     return static_cast<int>(limit - std::min(count, limit - 1));
   };
   const int free_count =
-      std::min(count_free(context_.records.size(), kMaxRecordCount),
+      std::min(count_free(context_.commits.get_records().size(), kMaxRecordCount),
                count_free(context_.count_undersized_stripes(), kMaxUndersizedCount));
   return free_count > kMaxSpacedCommitCount ? Duration() : kCommitSpacingPeriod / free_count;
 }
@@ -86,10 +86,10 @@ Future<> MaintenanceScheduler::wait_for_commit_capacity(bool adds_entries) {
   }
   // Undersized stripes stay if they are unreadable, or merging them would take space (B8).
   const std::uint64_t max_step_count = step_count_ + kMaxAwaitedStepCount;
-  while (context_.failure.is_ok() &&
-         (context_.records.size() >= kMaxRecordCount ||
+  while (context_.commits.get_failure().is_ok() &&
+         (context_.commits.get_records().size() >= kMaxRecordCount ||
           (adds_entries &&
-           context_.count_replayed_entries() >=
+           context_.commits.count_replayed_entries() >=
                std::min(kMaxEntryCount, kMaxThresholdMultiple * get_checkpoint_threshold())) ||
           (context_.count_undersized_stripes() >= kMaxUndersizedCount &&
            step_count_ < max_step_count))) {
@@ -105,8 +105,8 @@ Future<Status> MaintenanceScheduler::collect_before_release() {
   const absl::Cleanup end_release = [this] { --release_count_; };
   // The step in progress may have begun before this call.
   co_await wait_for_step();
-  for (bool is_complete = false; !is_complete && context_.failure.is_ok();) {
-    while (!is_deletion_complete(context_) && context_.failure.is_ok()) {
+  for (bool is_complete = false; !is_complete && context_.commits.get_failure().is_ok();) {
+    while (!is_deletion_complete(context_) && context_.commits.get_failure().is_ok()) {
       co_await context_.changed.wait();
     }
     // The lease keeps its host from being drained, and from taking that of a deletion.
@@ -119,13 +119,13 @@ Future<Status> MaintenanceScheduler::collect_before_release() {
     is_complete = empty_step_count_ > empty_step_count && is_deletion_complete(context_) &&
                   (!space_retry_time_ || !should_retry);
   }
-  co_return context_.failure;
+  co_return context_.commits.get_failure();
 }
 
 Future<> MaintenanceScheduler::run_maintenance() {
   co_await load_map(context_);
   const Future<> index_page_watch = watch_lost_index_pages(context_);
-  while (context_.failure.is_ok()) {
+  while (context_.commits.get_failure().is_ok()) {
     context_.garbage.record_writes(context_.guest_block_count, context_.loop.get_time());
     update_idle_state();
     Future<> change = context_.changed.wait();
@@ -168,7 +168,7 @@ Future<bool> MaintenanceScheduler::run_step() {
     co_return false;
   }
   checkpoint_time_ = context_.loop.get_time();
-  checkpoint_sequence_ = Sequence{context_.root.destaged_sequence()};
+  checkpoint_sequence_ = Sequence{context_.commits.get_root().destaged_sequence()};
   const Status status = co_await write_checkpoint(context_, is_idle());
   has_own_checkpoint_ = status.is_ok();
   was_last_step_checkpoint_ = true;
@@ -198,9 +198,9 @@ Future<bool> MaintenanceScheduler::collect_garbage() {
   for (const Ordinal ordinal : victims.ordinals) {
     block_count += context_.stripes.find_stripe(ordinal)->live_page_count;
   }
-  const std::size_t record_count = context_.records.size();
+  const std::size_t record_count = context_.commits.get_records().size();
   const CollectionResult result = co_await collect_stripes(context_, std::move(victims));
-  record_round(result, block_count, context_.records.size() - record_count);
+  record_round(result, block_count, context_.commits.get_records().size() - record_count);
   co_return true;
 }
 
@@ -275,15 +275,17 @@ std::uint64_t MaintenanceScheduler::get_checkpoint_threshold() const {
 bool MaintenanceScheduler::is_checkpoint_urgent() const {
   // Only a checkpoint finds out what an overwrite, a discard, a revert or a deletion has freed.
   std::uint64_t zeroed_block_count = 0;
-  for (const ReplayedRecord& record : context_.records) {
+  for (const ReplayedRecord& record : context_.commits.get_records()) {
     zeroed_block_count += record.zeroed_block_count;
   }
-  const std::size_t record_count = context_.records.size();
+  const std::size_t record_count = context_.commits.get_records().size();
   return !has_own_checkpoint_ || record_count >= kCheckpointRecordCount ||
-         context_.count_replayed_entries() + zeroed_block_count >= get_checkpoint_threshold() ||
-         std::ranges::any_of(context_.records, &ReplayedRecord::may_remove_state) ||
+         context_.commits.count_replayed_entries() + zeroed_block_count >=
+             get_checkpoint_threshold() ||
+         std::ranges::any_of(context_.commits.get_records(), &ReplayedRecord::may_remove_state) ||
          (zeroed_block_count > 0 && is_cluster_full()) ||
-         (record_count > 0 && Sequence{context_.root.destaged_sequence()} > checkpoint_sequence_ &&
+         (record_count > 0 &&
+          Sequence{context_.commits.get_root().destaged_sequence()} > checkpoint_sequence_ &&
           context_.store.get_policy().is_full) ||
          (record_count >= kMinUndersizedRecordCount &&
           context_.count_undersized_stripes() >= kCheckpointUndersizedCount) ||
@@ -291,7 +293,7 @@ bool MaintenanceScheduler::is_checkpoint_urgent() const {
 }
 
 bool MaintenanceScheduler::is_checkpoint_due() const {
-  return (!context_.records.empty() || context_.has_uncovered_stripes) &&
+  return (!context_.commits.get_records().empty() || context_.commits.has_uncovered_stripes()) &&
          (release_count_ > 0 ||
           context_.loop.get_time() >= checkpoint_time_ + context_.options.idle_interval);
 }

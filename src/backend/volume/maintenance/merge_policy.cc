@@ -16,7 +16,7 @@ constexpr std::uint64_t kMaxUnmergedBlockCount = 4'000'000;
 constexpr std::uint64_t kCheapBlocksPerLeaf = 64;
 
 std::uint64_t count_unmerged_blocks(const VolumeContext& context) {
-  return context.frozen.count_blocks() + context.tree->deferred.count_blocks();
+  return context.map.frozen.count_blocks() + context.map.tree->deferred.count_blocks();
 }
 
 bool exceeds_block_limit(const VolumeContext& context, bool is_idle) {
@@ -46,17 +46,18 @@ bool has_damaged_pages(const MapTree& tree) {
 
 // The leaves must have no entry that the checkpoint's catalog does not need.
 bool has_removed_state(const VolumeContext& context, const proto::SnapshotCatalog& catalog) {
-  return !list_affected_generations(*context.tree->catalog, catalog).empty() ||
-         std::ranges::any_of(context.records, &ReplayedRecord::may_remove_state);
+  return !list_affected_generations(*context.map.tree->catalog, catalog).empty() ||
+         std::ranges::any_of(context.commits.get_records(), &ReplayedRecord::may_remove_state);
 }
 
 Future<bool> is_merge_cheap(const VolumeContext& context) {
-  const MapTree& tree = *context.tree;
+  const MapTree& tree = *context.map.tree;
   const std::uint64_t max_leaf_count =
       count_unmerged_blocks(context) / kCheapBlocksPerLeaf + context.options.cheap_leaf_count;
   std::uint64_t block = 0;
   for (std::uint64_t leaf_count = 0; leaf_count <= max_leaf_count; ++leaf_count) {
-    block = std::min(context.frozen.find_next_block(block), tree.deferred.find_next_block(block));
+    block =
+        std::min(context.map.frozen.find_next_block(block), tree.deferred.find_next_block(block));
     if (block == kAllBlocks.count) {
       co_return true;
     }
@@ -71,14 +72,14 @@ Future<bool> is_merge_cheap(const VolumeContext& context) {
 }  // namespace
 
 bool is_merge_due(const VolumeContext& context, bool is_idle) {
-  return context.tree->has_runs() &&
+  return context.map.tree->has_runs() &&
          (is_space_needed(context) || exceeds_block_limit(context, is_idle));
 }
 
 Future<bool> should_merge_leaves(const VolumeContext& context,
                                  const proto::SnapshotCatalog& catalog, bool is_idle) {
   if (!context.loop.get_cluster_version().allows(Release::kVersion2) ||
-      count_unmerged_blocks(context) == 0 || has_damaged_pages(*context.tree) ||
+      count_unmerged_blocks(context) == 0 || has_damaged_pages(*context.map.tree) ||
       has_removed_state(context, catalog) || is_space_needed(context) ||
       exceeds_block_limit(context, is_idle)) {
     co_return true;

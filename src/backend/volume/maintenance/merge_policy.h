@@ -10,7 +10,7 @@ namespace twinblk::stripe {
 // True if the last checkpoint has runs that should be merged even without another commit.
 bool is_merge_due(const VolumeContext& context, bool is_idle);
 
-// Decides for the checkpoint of `context.frozen` and `catalog`.
+// Decides for the checkpoint of `context.map.frozen` and `catalog`.
 Future<bool> should_merge_leaves(const VolumeContext& context,
                                  const proto::SnapshotCatalog& catalog, bool is_idle);
 

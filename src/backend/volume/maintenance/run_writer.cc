@@ -6,10 +6,10 @@ namespace twinblk::stripe {
 
 Future<Overlay> defer_frozen_entries(VolumeContext& context) {
   Overlay deferred;
-  co_await deferred.copy_from(context.loop, context.tree->deferred);
+  co_await deferred.copy_from(context.loop, context.map.tree->deferred);
   std::vector<Location> replaced_locations;
   for (BlockRange remainder = kAllBlocks; remainder.count > 0;) {
-    for (const MapEntry& entry : context.frozen.list_next_slice(remainder)) {
+    for (const MapEntry& entry : context.map.frozen.list_next_slice(remainder)) {
       deferred.assign_entry(entry, &replaced_locations);
     }
     for (const Location location : replaced_locations) {

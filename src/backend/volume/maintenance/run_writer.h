@@ -6,8 +6,8 @@
 
 namespace twinblk::stripe {
 
-// Returns the tree's deferred entries with `context.frozen` on top, and removes the pages of those
-// that it replaces from the live bitmaps.
+// Returns the tree's deferred entries with `context.map.frozen` on top, and removes the pages of
+// those that it replaces from the live bitmaps.
 Future<Overlay> defer_frozen_entries(VolumeContext& context);
 
 // Appends the pages of a run with `entries` to `batch`, and their references to `run_pages`.

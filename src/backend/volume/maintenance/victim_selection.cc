@@ -47,7 +47,8 @@ double get_gain_bytes(const LiveStripe& stripe, ErasureCode code) {
 // An upper bound for the stripes of a round, with their summaries and its commit record.
 std::uint64_t estimate_written_bytes(const VolumeContext& context, const StorePolicy& policy,
                                      std::uint64_t block_count) {
-  const std::uint32_t min_entries_per_page = context.root.closed_generation_count() > 0 ? 250 : 360;
+  const std::uint32_t min_entries_per_page =
+      context.commits.get_root().closed_generation_count() > 0 ? 250 : 360;
   const auto estimate_stripe = [&](std::uint64_t data_page_count) {
     const std::uint32_t page_count =
         narrow_to_32_bits(data_page_count + 1 + data_page_count / min_entries_per_page);
@@ -187,7 +188,8 @@ class VictimSelector {
       const Ordinal ordinal = stripe.descriptor.ordinal;
       if (const double gain = is_collectable(context_, stripe, now) ? get_gain(stripe) : 0;
           gain > 0) {
-        const auto age = static_cast<double>(context_.next_ordinal - to_integer(ordinal));
+        const auto age =
+            static_cast<double>(context_.commits.get_next_ordinal() - to_integer(ordinal));
         ranking.emplace_back(gain * age / (1 - gain + kMinGainFraction), ordinal);
         std::ranges::push_heap(ranking);
       }
@@ -356,7 +358,8 @@ double get_raw_bytes_per_page(ErasureCode code) {
 }
 
 bool is_collectable(const VolumeContext& context, const LiveStripe& stripe, TimePoint now) {
-  return stripe.descriptor.has_data() && stripe.record_number <= context.checkpoint_record_number &&
+  return stripe.descriptor.has_data() &&
+         stripe.record_number <= context.commits.get_checkpoint_record_number() &&
          stripe.retry_time <= now;
 }
 

@@ -48,8 +48,9 @@ Future<proto::SnapshotCatalog> add_preceding_records(VolumeContext& context,
       std::ranges::any_of(records, adds_snapshot)) {
     co_return parts.checkpoint.catalog;
   }
-  const Result<std::vector<LoadedCommitRecord>> found = co_await search_preceding_records(
-      context.store, parts.checkpoint, records, find_last_lost_id(context.root, parts));
+  const Result<std::vector<LoadedCommitRecord>> found =
+      co_await search_preceding_records(context.store, parts.checkpoint, records,
+                                        find_last_lost_id(context.commits.get_root(), parts));
   // After an error the snapshot is unreadable, until a later load succeeds.
   if (!found.is_ok()) {
     co_return parts.checkpoint.catalog;
@@ -66,7 +67,7 @@ Future<Status> load_parts(VolumeContext& context, std::uint64_t snapshot_id) {
   CO_RETURN_IF_ERROR(parts);
   const proto::SnapshotCatalog preceding_catalog =
       co_await add_preceding_records(context, snapshot_id, *parts);
-  const proto::Root& root = context.root;
+  const proto::Root& root = context.commits.get_root();
   auto& [checkpoint, is_checkpoint_lost, chain] = *parts;
   Result<std::shared_ptr<MapTree>> tree =
       co_await read_tree(context, checkpoint, find_checkpoint_generation(root, chain.records));
@@ -104,9 +105,9 @@ Future<Status> load_parts(VolumeContext& context, std::uint64_t snapshot_id) {
   }
 
   add_stripe_pointers(context, *parts);
-  context.frozen = std::move(entries.overlay);
-  context.tree = *std::move(tree);
-  context.set_catalog(catalog);
+  context.map.frozen = std::move(entries.overlay);
+  context.map.tree = *std::move(tree);
+  context.map.set_catalog(catalog);
   context.update_memory_usage();
   co_return Status{};
 }
@@ -116,7 +117,7 @@ Future<Status> load_parts(VolumeContext& context, std::uint64_t snapshot_id) {
 Future<Result<MapParts>> read_named_parts(VolumeContext& context) {
   COUNT_PROBE("stripe_volume.damaged_map_loaded");
   MapParts parts;
-  if (const std::optional<StoredStripe> stripe = get_checkpoint(context.root)) {
+  if (const std::optional<StoredStripe> stripe = get_checkpoint(context.commits.get_root())) {
     Result<LoadedCheckpoint> loaded =
         co_await read_checkpoint(context.store, stripe->pointer, Traffic::kGuestRead);
     parts.is_checkpoint_lost = is_loss(loaded.get_status());

@@ -13,7 +13,7 @@ struct MapParts {
   RecordChain chain;
 };
 
-// Returns those that the pointers of `context.root` lead to.
+// Returns those that the pointers of `context.commits.get_root()` lead to.
 Future<Result<MapParts>> read_named_parts(VolumeContext& context);
 // Applies the changes of `parts.chain` that depend on no lost one to the checkpoint's catalog.
 proto::SnapshotCatalog derive_catalog(const MapParts& parts);

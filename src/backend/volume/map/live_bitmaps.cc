@@ -30,7 +30,7 @@ Future<Result<bool>> read_stored_bitmaps(VolumeContext& context) {
     }
     return {};
   };
-  Future<Status> visit = visit_map_pages(context, context.stripes, context.tree->bitmap_pages,
+  Future<Status> visit = visit_map_pages(context, context.stripes, context.map.tree->bitmap_pages,
                                          Traffic::kBackground, apply_page);
   const Status status = co_await visit;
   CO_RETURN_IF_ERROR(status);
@@ -39,7 +39,7 @@ Future<Result<bool>> read_stored_bitmaps(VolumeContext& context) {
 
 Future<Status> rebuild_bitmaps(VolumeContext& context) {
   COUNT_PROBE("stripe_volume.rebuilt_bitmaps");
-  const auto tree = std::make_shared<MapTree>(*context.tree);
+  const auto tree = std::make_shared<MapTree>(*context.map.tree);
   OverlayContents contents = co_await summarize_overlay(context.loop, tree->deferred);
   bool is_exact = true;
   const auto add_leaf = [&](std::size_t /*index*/, const Result<Buffer>& page) -> Status {
@@ -61,9 +61,9 @@ Future<Status> rebuild_bitmaps(VolumeContext& context) {
       visit_map_pages(context, context.stripes, tree->leaves, Traffic::kBackground, add_leaf);
   const Status status = co_await visit;
   CO_RETURN_IF_ERROR(status);
-  context.has_inexact_bitmaps = false;
+  context.map.has_inexact_bitmaps = false;
   const auto update_stripe = [&](LiveStripe& stripe) {
-    if (stripe.record_number > context.checkpoint_record_number) {
+    if (stripe.record_number > context.commits.get_checkpoint_record_number()) {
       return;
     }
     const PageBitmap pages = contents.get_referenced_pages(stripe.descriptor.ordinal);
@@ -72,13 +72,13 @@ Future<Status> rebuild_bitmaps(VolumeContext& context) {
     } else if (stripe.live_pages.intersect(pages) != stripe.live_pages) {
       // B6: the relocation of a dead page would replace a block's newer contents.
       stripe.retry_time = TimePoint::max();
-      context.has_inexact_bitmaps = true;
+      context.map.has_inexact_bitmaps = true;
     }
   };
   co_await context.stripes.visit_stripes(context.loop, update_stripe);
   // The next checkpoint then writes all bitmaps.
   tree->bitmap_pages.clear();
-  context.tree = tree;
+  context.map.tree = tree;
   co_return Status{};
 }
 
@@ -87,7 +87,7 @@ Future<Status> rebuild_bitmaps(VolumeContext& context) {
 Future<Status> load_live_bitmaps(VolumeContext& context) {
   const Result<bool> is_complete = co_await read_stored_bitmaps(context);
   CO_RETURN_IF_ERROR(is_complete);
-  if (*is_complete && !context.root.has_inexact_bitmaps()) {
+  if (*is_complete && !context.commits.get_root().has_inexact_bitmaps()) {
     co_return Status{};
   }
   co_return co_await rebuild_bitmaps(context);

@@ -8,7 +8,7 @@
 namespace twinblk::stripe {
 
 Future<Result<std::vector<LostLeaf>>> find_lost_leaves(VolumeContext& context) {
-  const MapTree& tree = *context.tree;
+  const MapTree& tree = *context.map.tree;
   std::vector<bool> is_page_readable(tree.leaves.size());
   const auto check_page = [&](std::size_t index, const Result<Buffer>& page) {
     const Status status =
@@ -74,7 +74,7 @@ Future<Status> remove_dead_pages(VolumeContext& context, CommitRecord& record) {
     }
     return {};
   };
-  Future<Status> visit = visit_map_pages(context, context.stripes, context.tree->bitmap_pages,
+  Future<Status> visit = visit_map_pages(context, context.stripes, context.map.tree->bitmap_pages,
                                          Traffic::kGuestRead, apply_page);
   co_return co_await visit;
 }

@@ -1,7 +1,7 @@
 #pragma once
 
-// What a salvage needs to replace the lost leaves of `context.tree` by the stripes' summaries. The
-// arguments outlive the Futures, and `context.stripes` has the pointers of the checkpoint.
+// What a salvage needs to replace the lost leaves of `context.map.tree` by the stripes' summaries.
+// The arguments outlive the Futures, and `context.stripes` has the pointers of the checkpoint.
 
 #include <span>
 #include <vector>

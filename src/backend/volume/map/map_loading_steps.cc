@@ -36,7 +36,7 @@ void replace_index_page(MapTree& tree, std::size_t index, Generation generation)
 Future<RecordChain> read_record_chain(VolumeContext& context, std::uint64_t checkpoint_number) {
   RecordChain chain;
   std::vector<LoadedCommitRecord>& records = chain.records;
-  for (std::optional<StoredStripe> next = get_last_commit(context.root); next;) {
+  for (std::optional<StoredStripe> next = get_last_commit(context.commits.get_root()); next;) {
     Result<LoadedCommitRecord> loaded =
         co_await read_commit_record(context.store, *next, Traffic::kGuestRead);
     if (!loaded.is_ok()) {
