@@ -39,7 +39,7 @@ Future<Result<std::vector<Extent>>> CommittedReader::read_blocks(proto::VolumeRe
       // The holder deletes the stripes that a later root does not need.
       root = co_await root_register->read_root();
     }
-    if (root.is_ok() && stripe::get_root_version(*root) == stripe::context.commits.get_version()) {
+    if (root.is_ok() && stripe::get_root_version(*root) == context.commits.get_version()) {
       co_return std::move(extents);
     }
   }
