@@ -12,6 +12,6 @@ reader, the checkpointer, the loader and the deleter, each with its own arithmet
 The context now has 17 fields, and the three operations that change several parts together.
 
 The change had to keep every behaviour, so it adds no suspension point: the failure went into `CommitLog` rather than into a wrapper around it.
-24 seeds of the cluster's random scenarios ran the same 4,465,772 events before and after.
+24 seeds of the cluster's random scenarios ran the same 4,519,970 events before and after.
 
 Not done: the modules still receive the whole context, and a reader of a snapshot still has a `CommitLog` that it never writes.
