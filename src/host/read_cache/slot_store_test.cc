@@ -137,5 +137,70 @@ TEST_F(SlotStoreTest, PendingCountIsTheRetainedMemory) {
   verify_device();
 }
 
+// An event loop whose iterations take `iteration_time`.
+class SlowEventLoop final : public EventLoop {
+ public:
+  explicit SlowEventLoop(EventLoop& loop) : loop_(loop) {}
+
+  TimePoint get_time() const override { return loop_.get_time(); }
+  Future<> sleep_until(TimePoint deadline) override { return loop_.sleep_until(deadline); }
+  Future<> yield() override { return sleep_for(iteration_time); }
+  std::uint64_t generate_random() override { return loop_.generate_random(); }
+  ClusterVersion& get_cluster_version() override { return loop_.get_cluster_version(); }
+
+  Duration iteration_time{};
+
+ private:
+  EventLoop& loop_;
+};
+
+// Completes a write after `latency`, but not before the loop's next iteration.
+class DelayingDevice final : public Device {
+ public:
+  explicit DelayingDevice(SlowEventLoop& loop) : loop_(loop) {}
+
+  std::uint64_t get_size_bytes() const override { return kGiB; }
+  Future<Result<Buffer>> read(std::uint64_t /*offset*/, std::uint64_t /*size_bytes*/) override {
+    return {};
+  }
+  Future<Status> write(std::uint64_t /*offset*/, BufferList /*data*/,
+                       Durability /*durability*/) override {
+    in_flight_counts.push_back(++in_flight_count_);
+    co_await loop_.sleep_for(std::max(latency, loop_.iteration_time));
+    --in_flight_count_;
+    co_return Status();
+  }
+  Future<Status> sync() override { return {}; }
+
+  Duration latency{};
+  std::vector<std::uint64_t> in_flight_counts;  // At the start of each write.
+
+ private:
+  SlowEventLoop& loop_;
+  std::uint64_t in_flight_count_ = 0;
+};
+
+TEST_F(SlotStoreTest, BacklogGetsMoreWritersOnlyWhileTheLoopIsSlowerThanTheDevice) {
+  SlowEventLoop slow_loop(loop);
+  DelayingDevice delaying_device(slow_loop);
+  SlotStore other_store(slow_loop, delaying_device);
+  // Returns the most writes in flight after the limit has adapted.
+  const auto count_writers = [&](std::uint64_t size_bytes, int iteration_us, int latency_us) {
+    slow_loop.iteration_time = std::chrono::microseconds(iteration_us);
+    delaying_device.latency = std::chrono::microseconds(latency_us);
+    delaying_device.in_flight_counts.clear();
+    for (std::uint64_t slot = 0; slot < 2 * size_bytes / kBlockSize; slot += 2) {
+      other_store.write_slots({&slot, 1}, make_blocks(1), 0);
+    }
+    simulator.run_until_ready(other_store.complete_writes());
+    return std::ranges::max(std::span(delaying_device.in_flight_counts).subspan(256));
+  };
+  EXPECT_EQ(count_writers(12 * kMiB, 10, 15), kWriterCount);
+  EXPECT_EQ(count_writers(12 * kMiB, 200, 15), 8);
+  EXPECT_EQ(count_writers(12 * kMiB, 2000, 15), 32);
+  EXPECT_EQ(count_writers(4 * kMiB, 2000, 15), kWriterCount);
+  EXPECT_EQ(count_writers(12 * kMiB, 200, 1000), kWriterCount);
+}
+
 }  // namespace
 }  // namespace twinblk

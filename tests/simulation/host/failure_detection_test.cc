@@ -90,15 +90,42 @@ TEST_F(FailureDetectionTest, OwnerPauseSealsNothing) {
   EXPECT_EQ(count_seals(), 0U);
 }
 
-TEST_F(FailureDetectionTest, OverloadedCpuSealsNothing) {
+TEST_F(FailureDetectionTest, OverloadedCpusOfAllHostsSealNothing) {
   start_writers(12, make_writer(32, 2));
+  for (SimulatedNode* host : cluster->list_nodes(NodeType::kHost)) {
+    cluster->get_process(*host).set_cpu_model({.event_time = 1ms});
+  }
+  set_think_time(100ms);
+  simulator->run_for(10s);
+  EXPECT_EQ(count_seals(), 0U);
+  EXPECT_GT(get_max_write_latency(), 300ms);
+  for (SimulatedNode* host : cluster->list_nodes(NodeType::kHost)) {
+    cluster->get_process(*host).set_cpu_model({});
+  }
+  set_think_time(2s);
+}
+
+// The host is slow, but never taken for failed, and its own volumes keep their mirrors.
+TEST_F(FailureDetectionTest, OverloadedCpuOfOneHostOnlyMovesEachOfItsMirroredCopiesOnce) {
+  start_writers(12, make_writer(32, 2));
+  const auto count_mirrored_copies = [this] {
+    return std::ranges::count_if(scenario->get_volumes(), [this](const auto& workload) {
+      return simulator->run_until_ready(workload->show_volume(10s))->mirror_host() == mirror->name;
+    });
+  };
+  const auto copy_count = static_cast<std::uint64_t>(count_mirrored_copies());
+  const std::uint64_t initial_move_count = get_probe_counter("host.slow_copy_replaced");
   cluster->get_process(*mirror).set_cpu_model({.event_time = 1ms});
   set_think_time(100ms);
-  simulator->run_for(5s);
+  simulator->run_for(3s);
   EXPECT_EQ(count_seals(), 0U);
+  simulator->run_for(7s);
+  EXPECT_EQ(count_seals(), copy_count);
+  EXPECT_EQ(get_probe_counter("host.slow_copy_replaced"), initial_move_count + copy_count);
   EXPECT_GT(get_max_write_latency(), 300ms);
   cluster->get_process(*mirror).set_cpu_model({});
   set_think_time(2s);
+  EXPECT_EQ(count_mirrored_copies(), 0);
 }
 
 TEST_F(FailureDetectionTest, OverloadedCacheDeviceSealsNothing) {
@@ -204,6 +231,20 @@ TEST_F(SlowStorageTest, DriveThatStaysSlowIsSuspendedOnlyOnce) {
   ASSERT_GT(suspension_count, 0);
   expect_at_most("suspension_count", suspension_count, 1,
                  ExpectedFailure{.regression_limit = 6, .is_deterministic = false});
+}
+
+// The device is healthy, and hedged reads and writes avoid the server while it waits.
+TEST_F(SlowStorageTest, SchedulingDelaysBelow100MsSuspendNoDrive) {
+  start_load(8 * kMiB, {});
+  set_think_time(50ms);
+  SimulatedNode& server = cluster->get_node("storage0");
+  for (int pause_count = 0; pause_count < 80; ++pause_count) {
+    cluster->set_paused(server, true);
+    simulator->run_for(95ms);
+    cluster->set_paused(server, false);
+    simulator->run_for(10ms);
+    ASSERT_FALSE(has_suspended_drive()) << "pause_count=" << pause_count;
+  }
 }
 
 // I13 keeps the slow node in the groups that it shares with the emptied one. Suspending it takes
