@@ -415,7 +415,7 @@ It now exchanges all files that match. Its assertions, timing and workload are u
 `LogLivenessTest.SealDoesNotWaitForIndex` depended on the random choice of its last mirror. With the other choice the fragment has no witness, the added host causes a new fragment, and the seal rightly
 removes that empty one. The test now writes a block into whichever fragment is open. Its assertions and limits are unchanged.
 
-Shorter commands ([command-latency.md](command-latency.md)) exposed four tests whose setup rested on a command's duration. Their final assertions are unchanged.
+Shorter commands ([command-latency.md](command-latency.md)) exposed these tests, whose setup rested on a command's duration or on chance. Their final assertions are unchanged.
 
 | Test | Cause | Change |
 |---|---|---|
@@ -423,3 +423,4 @@ Shorter commands ([command-latency.md](command-latency.md)) exposed four tests w
 | `DriveCommandWaitsForTheMetadataReplicas` | Its first drain was expected to exceed 300 ms, and now completes | That drain must succeed |
 | `LiftedVolumeDoesNotWaitForADrainedWitness` | The witness, which should have no commit mark, was by chance also that of the first volume | That host becomes the owner |
 | `StorageNodeCanBeSwitchedOffAfterRemoval` | The members confirm a group's last version shortly after the removal. With 98acf307 it failed too, for 6 of 43 start times | It reads the status after 1 s, which is 14 s before any replacement |
+| `CutThatANewHolderHasPassedIsNotUsed` | The new host's backend client could choose the paused manager, and the cut's call then timed out before the tested check. With 98acf307 it failed for 3 of 8 seeds | That manager refuses the host's connections. 12 of 12 seeds reach the check |

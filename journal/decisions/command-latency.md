@@ -42,8 +42,9 @@ the probe (4), and the metadata replicas for the fragment and the command (5).
 | Raft entries | 2.0 | 1.0 | 2.0 | 0.6 |
 | The last one, s | 29 | 16 | 34 | 13 |
 
-**The target of 3 s is not shown.** These runs needed 85 s of CPU time, and their single proxy 9 s; the tool
-now has four. Three managers' threads need 2.1 s for 3,000 attaches. Their profile is flat: a quarter is
+**The target of 3 s is not shown.** These runs needed 85 s of CPU time, and their single proxy 9 s; with
+four proxies and 128 hosts, 2,995 creations took 3.3 s, their attaches 6.6 s and forced attaches 8.5 s, which
+has no baseline. Three managers' threads need 2.1 s for 3,000 attaches. Their profile is flat: a quarter is
 the kernel, and an eighth gRPC. Rounds of the metadata replicas and barriers run at a fixed rate, so the
 share of one command falls as the storm gets faster: it was 3.4 ms at 85 attaches a second.
 

@@ -113,6 +113,12 @@ void run_steady_state(Fleet& fleet) {
   const admin::v1::ClusterStatus status = fleet.get_status();
   fleet.require_at_most("status_s", to_seconds(fleet.get_time() - start_time), 2);
   fleet.require_at_most("problem_count", status.problems_size(), 0);
+  // A manager's first status reads every record.
+  for (std::size_t count = 0; count < 3 * options.manager_count; ++count) {
+    start_time = fleet.get_time();
+    fleet.get_status();
+  }
+  fleet.record_figure("later_status_s", to_seconds(fleet.get_time() - start_time));
   start_time = fleet.get_time();
   const std::size_t listed_count = fleet.list_volumes().size();
   fleet.require_at_most("list_s", to_seconds(fleet.get_time() - start_time), 2);

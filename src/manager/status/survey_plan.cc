@@ -70,6 +70,21 @@ bool add_summarized_shard(const MetadataCache& cache, HostVolumeIndex& index,
   return true;
 }
 
+// After the change of a node's record this reads every volume's, which must not stop the thread.
+Future<> update_index(ManagerContext& context, HostVolumeIndex& index,
+                      const std::set<ShardId>& shards) {
+  constexpr int kSliceShardCount = 64;
+  int count = 0;
+  for (const ShardId& shard : shards) {
+    if (const proto::NodeRecord* node = context.cache.find_node(shard.node_name)) {
+      index.get_host(*node);
+    }
+    if (++count % kSliceShardCount == 0) {
+      co_await context.loop.yield_to_requests();
+    }
+  }
+}
+
 Future<std::vector<proto::ShardSummaryList>> collect_summaries(ManagerContext& context) {
   std::vector<Future<Result<proto::ShardSummaryList>>> calls;
   for (const auto& [name, node] : context.cache.get_nodes()) {
@@ -98,6 +113,7 @@ Future<SurveyPlan> plan_survey(ManagerContext& context, HostVolumeIndex& index,
       !context.loop.get_cluster_version().allows(Release::kVersion2)) {
     co_return SurveyPlan{.asked_shards = std::move(shards)};
   }
+  co_await update_index(context, index, shards);
   const std::vector<proto::ShardSummaryList> lists = co_await collect_summaries(context);
   const SummaryTable summaries(context.cache, lists);
   SurveyPlan plan;

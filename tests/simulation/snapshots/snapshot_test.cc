@@ -276,10 +276,14 @@ TEST_F(LargeBudgetTest, CutThatANewHolderHasPassedIsNotUsed) {
       "cut", [&] { return get_probe_counter("host.snapshot_cut") > cut_count; }));
   cluster->set_paused(cluster->get_node("manager0"), true);
   cluster->set_paused(cluster->get_node("manager1"), false);
+  // If the idle backend client of host2 waited for manager0, the cut's call would time out.
+  cluster->get_fabric().set_refusing_connections("manager0", true);
+  cluster->get_fabric().reset_connections("host2", "manager0");
   volume->start_burst();
   simulator->run_for(20ms);
   ASSERT_OK(scenario->run_step("attach", volume->change_attachment("host2", 10s)));
   ASSERT_OK(scenario->run_step("destage", volume->destage_volume(10s)));
+  cluster->get_fabric().set_refusing_connections("manager0", false);
   cluster->set_paused(cluster->get_node("manager0"), false);
   ASSERT_OK(scenario->run_step("create", std::move(creation)));
   EXPECT_GT(get_probe_counter("manager.snapshot_lease_changed"), change_count);
