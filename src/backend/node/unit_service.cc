@@ -29,7 +29,7 @@ Result<UnitDescriptor> find_requested_unit(const DriveStore& store, const Reques
   const std::optional<UnitDescriptor> unit = store.find_unit(*stripe_id);
   if (!unit || unit->unit_index != request.unit_index()) {
     RETURN_IF_ERROR(store.get_failure());
-    return make_error(ErrorCode::kNotFound, "drive_id={:x} has no unit_index={} of stripe_id={}",
+    return make_error(ErrorCode::kNotFound, "drive_id={:016x} has no unit_index={} of stripe_id={}",
                       request.drive_id(), request.unit_index(), *stripe_id);
   }
   return *unit;
@@ -106,7 +106,7 @@ void UnitService::register_method(Reply<Response> (UnitService::*handler)(Served
         const auto drive = drives_.find(DriveId{request.body.drive_id()});
         if (!is_serving_ || drive == drives_.end()) {
           return Reply<Response>::make_ready(make_error(
-              ErrorCode::kUnavailable, "the server {} drive_id={:x}",
+              ErrorCode::kUnavailable, "the server {} drive_id={:016x}",
               is_serving_ ? "does not have" : "does not yet serve", request.body.drive_id()));
         }
         return (this->*handler)(drive->second, peer, std::move(request));
@@ -182,7 +182,7 @@ Status UnitService::check_write(const ServedDrive& drive,
   if (std::ranges::none_of(group->members(), is_target) ||
       (request.has_more() ? end_page >= page_count : end_page != page_count)) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "group_id={:x} at version={} gives drive_id={:x} no unit_index={} with "
+                      "group_id={:x} at version={} gives drive_id={:016x} no unit_index={} with "
                       "end_page={} of stripe_page_count={}",
                       request.group_id(), version, request.drive_id(), request.unit_index(),
                       end_page, request.stripe_page_count());

@@ -158,12 +158,12 @@ Status DeviceStore::allocate_unit(StoredUnit& unit, SpaceClass space_class) {
   const DriveSpace space = get_space();
   if (!space_policy_.admit_write(space_class, page_count, space)) {
     COUNT_PROBE("drive.write_refused_for_space");
-    return make_error(ErrorCode::kNoSpace,
-                      "drive_id={:x} has usable_page_count={} in space_class={}, but the unit has "
-                      "page_count={}",
-                      to_integer(get_drive_id()),
-                      space_policy_.count_usable_pages(space_class, space), to_integer(space_class),
-                      page_count);
+    return make_error(
+        ErrorCode::kNoSpace,
+        "drive_id={:016x} has usable_page_count={} in space_class={}, but the unit has "
+        "page_count={}",
+        to_integer(get_drive_id()), space_policy_.count_usable_pages(space_class, space),
+        to_integer(space_class), page_count);
   }
   unit.extents = allocator_.allocate_pages(page_count);
   if (unit.extents.size() > 1) {
@@ -419,7 +419,7 @@ Future<Result<BlockData>> DeviceStore::read_unit(StripeId stripe_id, TimePoint d
   }
   if (data.is_ok() == unit->descriptor.is_damaged) {
     COUNT_PROBE("drive.unit_damage_changed");
-    spdlog::warn("the unit of stripe_id={} on drive_id={:x} is {}: {}", stripe_id,
+    spdlog::warn("the unit of stripe_id={} on drive_id={:016x} is {}: {}", stripe_id,
                  to_integer(get_drive_id()), data.is_ok() ? "intact again" : "damaged",
                  data.get_status());
     std::string operation;
@@ -527,7 +527,7 @@ Future<Status> DeviceStore::write_records(RecordUpdates updates) {
   if (growth_bytes > 0 &&
       get_state().get_record_bytes() + pending_record_bytes_ + growth_bytes > max_bytes) {
     return Future<Status>::make_ready(
-        make_error(ErrorCode::kNoSpace, "the records of drive_id={:x} would exceed max_bytes={}",
+        make_error(ErrorCode::kNoSpace, "the records of drive_id={:016x} would exceed max_bytes={}",
                    to_integer(get_drive_id()), max_bytes));
   }
   return detach_operation(commit_records(std::move(operations), growth_bytes));

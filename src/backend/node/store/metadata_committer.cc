@@ -94,7 +94,7 @@ Future<Result<PageAllocator>> MetadataCommitter::load_drive(std::vector<StripeId
 void MetadataCommitter::fail_drive(const Status& cause) {
   if (failure_.is_ok()) {
     COUNT_PROBE("drive.failed");
-    failure_ = make_error(ErrorCode::kIoError, "drive_id={:x} has failed: {}",
+    failure_ = make_error(ErrorCode::kIoError, "drive_id={:016x} has failed: {}",
                           to_integer(get_superblock().drive_id), cause);
     spdlog::error("{}", failure_);
   }
