@@ -4,6 +4,27 @@
 #include "metrics/node_metrics.h"
 
 namespace twinblk {
+namespace {
+
+void add_link_metrics(MetricSet& metrics, const qos::LinkStatuses& statuses) {
+  for (const qos::LinkDirection direction : qos::kLinkDirections) {
+    const qos::LinkStatus& link = statuses[to_integer(direction)];
+    const auto add = [&](std::string_view name, std::string_view help, double value) {
+      metrics.add_value({name, help, "direction"}, value,
+                        direction == qos::LinkDirection::kEgress ? "egress" : "ingress");
+    };
+    add("host_link_saturated", "1 if the link was full in the last second.",
+        link.is_saturated ? 1 : 0);
+    add("host_link_paid_rate_ratio", "The part of the paid rates that fits the link.",
+        1 / link.reservation_divisor);
+    add("host_link_queue_seconds", "Queueing delay in the network, of the median peer.",
+        qos::to_seconds(link.queue_delay));
+    add("host_link_bytes_per_second", "The link's measured rate, while it is saturated.",
+        link.bytes_per_second);
+  }
+}
+
+}  // namespace
 
 void add_metrics(MetricSet& metrics, const HostResourceMetrics& resources) {
   using Seconds = std::chrono::duration<double>;
@@ -31,6 +52,9 @@ void add_metrics(MetricSet& metrics, const HostResourceMetrics& resources) {
   for (const HostMetrics::Volume& volume : resources.shard.volumes) {
     metrics.add_value({"volume_shard_index", "The shard that serves the volume.", "volume"},
                       resources.shard_index, volume.name);
+  }
+  if (resources.shard_index == 0) {
+    add_link_metrics(metrics, resources.link);
   }
   // The counts belong to the process, and the values of the shards are added.
   for (std::uint8_t index = 0; resources.shard_index == 0 && index < kWorkKindNames.size();
