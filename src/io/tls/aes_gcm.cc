@@ -77,9 +77,9 @@ class OpensslAesGcm final : public AesGcm {
 
 #ifdef __x86_64__
 
-// Bulk data is rarely in the processor's cache, and the cipher's loop issues too few loads to hide
-// that. So it runs in chunks, each of which first prefetches as many later bytes
-// (journal/decisions/backend-traffic.md). The chunks are multiples of that loop's 768 bytes.
+// Bulk data is rarely in the processor's cache, and the AVX-512 code is faster than the memory. So
+// it runs in chunks, each of which first prefetches as many later bytes. They are multiples of its
+// loop's 768 bytes. The other code only loses by that (journal/decisions/backend-traffic.md).
 constexpr std::size_t kEncryptionChunkBytes = 1536;
 constexpr std::size_t kDecryptionChunkBytes = 3072;
 constexpr std::size_t kPrefetchDistanceBytes = 4096;
@@ -128,6 +128,7 @@ struct IpsecMbFunctions {
   aes_gcm_enc_dec_update_t decrypt_part;
   aes_gcm_enc_dec_finalize_t finish_decryption;
   aes_gcm_pre_t expand_key;
+  bool runs_in_chunks;
 };
 
 // Returns those of AES-128, then those of AES-256.
@@ -143,12 +144,13 @@ std::array<IpsecMbFunctions, 2> select_ipsec_mb_functions() {
   }
   CHECK(imb_get_errno(manager.get()) == 0, "cannot initialize intel-ipsec-mb: {}",
         imb_get_strerror(imb_get_errno(manager.get())));
+  const bool has_wide_code = __builtin_cpu_supports("avx512f") && __builtin_cpu_supports("vaes");
   return {{{manager->gcm128_enc, manager->gcm128_dec, manager->gcm128_init,
             manager->gcm128_enc_update, manager->gcm128_enc_finalize, manager->gcm128_dec_update,
-            manager->gcm128_dec_finalize, manager->gcm128_pre},
+            manager->gcm128_dec_finalize, manager->gcm128_pre, has_wide_code},
            {manager->gcm256_enc, manager->gcm256_dec, manager->gcm256_init,
             manager->gcm256_enc_update, manager->gcm256_enc_finalize, manager->gcm256_dec_update,
-            manager->gcm256_dec_finalize, manager->gcm256_pre}}};
+            manager->gcm256_dec_finalize, manager->gcm256_pre, has_wide_code}}};
 }
 
 class IpsecMbAesGcm final : public AesGcm {
@@ -173,15 +175,21 @@ class IpsecMbAesGcm final : public AesGcm {
     functions_.start_message(&key_, &message, to_octets(nonce.data()),
                              to_octets(associated_data.data()), associated_data.size());
     PrefetchCursor cursor(parts, next_input);
-    cursor.prefetch_next_bytes(kPrefetchDistanceBytes);
-    for (Bytes part : parts) {
-      while (!part.empty()) {
-        const std::size_t chunk_bytes = std::min(part.size(), kEncryptionChunkBytes);
-        cursor.prefetch_next_bytes(chunk_bytes);
-        functions_.encrypt_part(&key_, &message, to_octets(output), to_octets(part.data()),
+    const bool runs_in_chunks = functions_.runs_in_chunks;
+    cursor.prefetch_next_bytes(runs_in_chunks ? kPrefetchDistanceBytes : 0);
+    for (std::size_t index = 0; index < parts.size(); ++index) {
+      for (Bytes rest = parts[index]; !rest.empty();) {
+        std::size_t chunk_bytes = rest.size();
+        if (runs_in_chunks) {
+          chunk_bytes = std::min(chunk_bytes, kEncryptionChunkBytes);
+          cursor.prefetch_next_bytes(chunk_bytes);
+        } else {
+          prefetch_start(index + 1 < parts.size() ? parts[index + 1] : next_input);
+        }
+        functions_.encrypt_part(&key_, &message, to_octets(output), to_octets(rest.data()),
                                 chunk_bytes);
         output += chunk_bytes;
-        part = part.subspan(chunk_bytes);
+        rest = rest.subspan(chunk_bytes);
       }
     }
     functions_.finish_encryption(&key_, &message, to_octets(output), kTagBytes);
@@ -193,7 +201,7 @@ class IpsecMbAesGcm final : public AesGcm {
     // The library ignores a call with an invalid parameter, which must not leave a matching tag.
     std::array<std::byte, kTagBytes> tag{~received_tag[0]};
     input = input.first(input.size() - kTagBytes);
-    if (input.size() < kMinChunkedDecryptionBytes) {
+    if (!functions_.runs_in_chunks || input.size() < kMinChunkedDecryptionBytes) {
       functions_.decrypt_message(&key_, &message, to_octets(output), to_octets(input.data()),
                                  input.size(), to_octets(nonce.data()),
                                  to_octets(associated_data.data()), associated_data.size(),
