@@ -91,6 +91,7 @@ class Reactor {
     has_large_slices_ = true;
     receive_buffer_ = Buffer::allocate(4 * kReceiveBufferSize);
   }
+  bool has_large_slices() const { return has_large_slices_; }
   bool has_background_task() const { return !background_tasks_.empty(); }
 
   // Returns an entry that is submitted before the next poll.

@@ -7,6 +7,7 @@
 
 #include "io/loop/polling_policy.h"
 #include "io/loop/reactor.h"
+#include "io/loop/saturation_detector.h"
 #include "io/test_fixture.h"
 
 namespace twinblk {
@@ -172,6 +173,25 @@ PollingPolicy make_busy_policy(Duration max_poll_duration) {
 }
 
 constexpr TimePoint kStart{1h};
+
+TEST(SaturationDetectorTest, RequiresABusyWindowWithMuchTimeInRequests) {
+  SaturationDetector detector;
+  TimePoint now;
+  Duration total_busy_duration{};
+  const auto run_window = [&](Duration request_duration, Duration background_duration) {
+    detector.record_background_work(background_duration);
+    total_busy_duration += request_duration + background_duration;
+    detector.record_time(now += SaturationDetector::kWindow, total_busy_duration);
+    return detector.is_saturated();
+  };
+  EXPECT_FALSE(run_window(50ms, 40ms));
+  EXPECT_TRUE(run_window(50ms, 48ms));
+  detector.record_time(now + 1ms, total_busy_duration);
+  EXPECT_TRUE(detector.is_saturated());
+  EXPECT_FALSE(run_window(10ms, 90ms));
+  EXPECT_TRUE(run_window(30ms, 70ms));
+  EXPECT_FALSE(run_window(0ms, 0ms));
+}
 
 TEST(PollingPolicyTest, BusyLoopPollsForABoundedTime) {
   EXPECT_TRUE(make_busy_policy(200us).should_poll(kStart, kStart + 199us));

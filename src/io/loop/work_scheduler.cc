@@ -19,6 +19,9 @@ constexpr Duration kMaxBackgroundCredit = std::chrono::microseconds(600);
 constexpr Duration kMinBacklogDuration = std::chrono::milliseconds(1);
 constexpr int kBacklogTurnDivisor = 100;
 constexpr Duration kMaxBacklogTurn = std::chrono::microseconds(60);
+// Bulk data evicts the code and state of requests from the processor's cache, so those that
+// accumulate meanwhile take a seventh less time.
+constexpr Duration kSaturatedTurn = std::chrono::microseconds(250);
 constexpr Duration kMaxReadDeferral = std::chrono::microseconds(400);
 constexpr std::uint64_t kMaintenanceInterval = 3;
 constexpr Duration kSmallWriteMemory = std::chrono::milliseconds(20);
@@ -45,7 +48,9 @@ bool resume_first(std::deque<Promise<void>>& promises) {
 
 bool WorkScheduler::run_iteration() {
   const bool has_served_requests = serve_requests();
-  const bool has_background_work = run_background_work(has_served_requests);
+  const bool has_background_work = reactor_.has_large_slices()
+                                       ? run_batching_turn(has_served_requests)
+                                       : run_background_work(has_served_requests);
   last_write_count_ = std::exchange(write_count_, 0);
   return has_served_requests || has_background_work || !yield_promises_.empty();
 }
@@ -156,6 +161,23 @@ bool WorkScheduler::run_background_work(bool has_served_requests) {
     const TimePoint start_time = std::exchange(now, read_boot_clock());
     background_credit_ -= now - start_time;
   }
+  return true;
+}
+
+// For a thread that serves no guest's write, and so can afford a longer turn.
+bool WorkScheduler::run_batching_turn(bool has_served_requests) {
+  saturation_.record_time(poll_time_, reactor_.get_statistics().busy_duration);
+  const TimePoint start_time = read_boot_clock();
+  if (!run_background_work(has_served_requests)) {
+    return false;
+  }
+  TimePoint now = read_boot_clock();
+  while (saturation_.is_saturated() && now < start_time + kSaturatedTurn &&
+         run_background_slice()) {
+    finish_slice();
+    now = read_boot_clock();
+  }
+  saturation_.record_background_work(now - start_time);
   return true;
 }
 

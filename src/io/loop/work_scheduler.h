@@ -7,6 +7,7 @@
 #include "base/future.h"
 #include "base/types.h"
 #include "io/loop/reactor.h"
+#include "io/loop/saturation_detector.h"
 
 namespace twinblk {
 
@@ -40,6 +41,7 @@ class WorkScheduler {
   bool run_batch();
   bool run_deferred_reads();
   bool run_background_work(bool has_served_requests);
+  bool run_batching_turn(bool has_served_requests);
   bool run_background_slice();
 
   void finish_slice();
@@ -56,6 +58,7 @@ class WorkScheduler {
   TimePoint small_slice_end_time_;
   TimePoint backlog_start_time_;  // Of the last poll after which no large request waited.
   Duration background_credit_{};
+  SaturationDetector saturation_;
   std::uint64_t slice_count_ = 0;
   std::vector<Promise<void>> yield_promises_;
   std::vector<Promise<void>> batch_promises_;
