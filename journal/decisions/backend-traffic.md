@@ -47,7 +47,7 @@ A destaged block therefore takes at least 0.36 + 1.375 × (0.31 + 0.6) = 1.6 µs
 
 | Change | Its own gain |
 |---|---|
-| The cipher runs in chunks of 1.5 KiB, each of which prefetches 4 KiB ahead, and reads scattered pages in place | The first two rows above. In a profile of sequential writes, 21.4% fell to 15.8% |
+| The cipher reads scattered pages in place. With AVX-512 it runs in chunks of 1.5 KiB, each of which prefetches 4 KiB ahead | The first two rows above. In a profile of sequential writes, 21.4% fell to 15.8%. **Nothing on Zen 3** |
 | The parity comes before the checksums, and loads a row's eight pages in parallel | The third row; 12.8% to 9.0% in that profile |
 | A connection for bulk data sets `SO_RCVLOWAT` while it awaits more than 256 KiB | The last two rows: 2 wake-ups for a unit instead of 8, if its sender has small slices or a real link |
 | A slice takes a remainder of up to a quarter of its size | A full unit has 516 KiB, and takes 2 sends instead of 3 |
@@ -59,6 +59,64 @@ A destaged block therefore takes at least 0.36 + 1.375 × (0.31 + 0.6) = 1.6 µs
 **Confirmations.** A root is sent only after drives have stated that they store each stripe that it adds (B5). That condition is unchanged, and so is the model of the roots,
 which has no staged stripes. The confirmations that were removed only found a lost stripe earlier. `OnlyTheRootThatAddsAStripeConfirmsIt` fails if a caller of `publish_root` omits a stripe.
 
+## On a dedicated machine
+
+It has 32 cores of Zen 3, without AVX-512. Three runs of 98acf307 alternated with three of 81fd9c1a, which has all of the above but **still ran the cipher in chunks there**.
+One volume has 3 GiB, a cache of 1 GiB and one back thread, over NBD and loopback. Times are that thread's µs for a block, polling included.
+
+| | 98acf307 | 81fd9c1a |
+|---|---|---|
+| Sequential writes, MB/s destaged | 705, 729, 718 | 736, 837, 753 |
+| Their time; the storage nodes' | 5.58; 9.8 | 5.35; 9.1 |
+| Its parts: sends, wake-ups, cipher, encoding | 1.66, 0.43, 1.45, 0.79 | 1.64, 0.36, 1.57, 0.60 |
+| Sequential reads, MB/s | 1,449, 1,390, 1,379 | 1,436, 1,492, 1,495 |
+| Their time | 2.95 | 2.72 |
+| Its parts: cipher, receives, copies, checksums | 1.16, 0.57, 0.52, 0.19 | 1.36, 0.54, 0.10, 0.17 |
+| Cold 4 KiB reads a second, at depth 128 | 72,200, 75,600, 68,000 | 71,100, 73,600, 79,200 |
+| `full-host-large --scale 0.12` at 36,000: the back thread's busy share | 1.0, 0.93, 0.99 | 1.0, 0.92, 0.93 |
+| Its percent in empty polls | 4.8, 3.2, 10.6 | 8.1, 9.0, 7.9 |
+
+**The goal was half of the thread's time. The gain is 5 to 8% for sequential transfers, and within the range for cold reads and the full host.** That run's stripes are a quarter full, and
+its collector still asked for short gaps. The wrong guess was that the development machine's profile would hold here: this processor's cipher is limited by its arithmetic, so
+the chunks cost 8% of an encryption and 17% of a decryption. They now need AVX-512. That should give about 0.2 µs to each sequential read, and was not measured again.
+
+## Longer turns on a saturated thread
+
+A read call takes 13 µs in a stream of reads, and over 50 in a full host, where stripes evict its code and state from the cache. An experiment gave background work a minimum turn between two
+polls, and changed it every 53 ms, so that all variants saw the same load. It is one run on the dedicated machine, of `full-host-large --scale 0.15` with 72,000 offered and 57,000 served.
+The figures are means of two hosts and two intervals of 10 s.
+
+| Minimum turn, µs | Time outside the turns, µs for a read call | Sends a second | Thousand pages sent a second | Mean iteration, µs |
+|---|---|---|---|---|
+| None | 77 | 11,000 | 103 | 93 |
+| **250** | 67 | 10,500 | 120 | 720 |
+| 500 | 66 | 10,500 | 123 | 1,020 |
+| 1,000 | 62 | 10,100 | 126 | 1,770 |
+| None, and the cipher prefetches with `prefetchnta` | 73 | 11,100 | 103 | 110 |
+
+A turn of 250 µs frees about 7% of the thread, and adds about 0.6 ms to each of a miss's two or three passes through it. So `SaturationDetector` applies it only after 100 ms in which the thread was
+95% busy and requests took a quarter. The host is then falling behind anyway. A lone sequential writer does not trigger it. The detector itself was not measured.
+
+## What stands in the way
+
+These are the medians of the full host above, in percent of the back thread.
+
+| Work | Share | What would reduce it |
+|---|---|---|
+| Sends and receives | 24 | Fewer bytes and misses. More than half of the sends are single read requests, and a miss usually needs a leaf first |
+| AES-GCM | 19 | A library with 256-bit VAES saves 40% of it on this processor ([tls-cipher](tls-cipher.md)) |
+| Waking the storage nodes | 10 | Nothing: only loopback charges it to the sender, and a local cluster's storage nodes never poll |
+| The loop and empty polls | 17 | |
+| Map, commits and lookups | 10 | |
+| Pieces, unit writes and calls | 8 | Perhaps a third of it, by merging coroutines |
+| Encoding | 5 | |
+| Allocation and copies | 4 | |
+
+On this processor one thread cannot reach the targets for one volume. The cipher, the kernel and the encoder alone take 4 µs for a written block, which is 1.0 GB/s, and 2.1 µs for a read one, which is 1.9 GB/s.
+Half of a cold read is in the kernel, and the other half alone takes the 6.7 µs that 150,000 a second allow. [More back threads](back-threads.md) reach those rates with several volumes.
+
+By these shares, parity on the storage nodes would save about 10% of the thread, and collection there 15%. Neither was built, nor were stripes that another back thread sends.
+
 ## Tried and not kept
 
 | Idea | Result |
@@ -68,3 +126,5 @@ which has no staged stripes. The confirmations that were removed only found a lo
 | Encode in chunks of 512 bytes with prefetches | 0.33 against 0.36, for a third loop |
 | `vmsplice` and `splice` instead of `send` | 0.55 against 0.68. The ciphertext would have to stay unchanged, and so leave the cache, until the peer has read it |
 | A cache of decoded groups, by version | 2% of a cold read. After a rollback of etcd, one version can have two lists of members |
+| Vectored binary calls | Not built. Protobuf takes about 1%, and the calls to a server within one poll already share a send |
+| Batches of more than 32 reads under a backlog | Not built. With 11 servers, 128 would save an estimated third of a cold read. With 300 it saves nothing, and an iteration would take over 1 ms of every neighbour's miss |
