@@ -82,7 +82,7 @@ the chunks cost 8% of an encryption and 17% of a decryption. They now need AVX-5
 
 ## Longer turns on a saturated thread
 
-A read call takes 13 µs in a stream of reads, and over 50 in a full host, where stripes evict its code and state from the cache. An experiment gave background work a minimum turn between two
+A read call takes 13 µs in a stream of reads. In a full host it seemed to take far more, since stripes evict its code and state from the cache. An experiment gave background work a minimum turn between two
 polls, and changed it every 53 ms, so that all variants saw the same load. It is one run on the dedicated machine, of `full-host-large --scale 0.15` with 72,000 offered and 57,000 served.
 The figures are means of two hosts and two intervals of 10 s.
 
@@ -103,7 +103,7 @@ These are the medians of the full host above, in percent of the back thread.
 
 | Work | Share | What would reduce it |
 |---|---|---|
-| Sends and receives | 24 | Fewer bytes and misses. More than half of the sends are single read requests, and a miss usually needs a leaf first |
+| Sends and receives | 24 | Fewer bytes and misses. Most sends are of small calls, and a miss usually needs a leaf first |
 | AES-GCM | 19 | A library with 256-bit VAES saves 40% of it on this processor ([tls-cipher](tls-cipher.md)) |
 | Waking the storage nodes | 10 | Nothing: only loopback charges it to the sender, and a local cluster's storage nodes never poll |
 | The loop and empty polls | 17 | |
