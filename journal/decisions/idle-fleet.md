@@ -69,3 +69,10 @@ days with 150,000 volumes of 50,000 stripes. By calculation the 35 GB/s become 0
 restarted server still makes one pass at the full rate.
 
 Not done: a bound on a server's connections, and batches of root commits.
+
+## A test at its limit
+
+After these changes `RemirroringOfTwoLostHostsSparesOtherVolumes` failed on its seed, with a `write_p99_ratio`
+of 2.12 against 2. Seeds 1 to 8 suggested a cause (mean 1.81 against 1.59 without the changes), but 20 further
+seeds did not (1.74 against 1.72). Each side exceeds 2 for one of the 28 seeds. The test is unchanged, and why
+a single window of 100 ms can be that slow is unknown.
