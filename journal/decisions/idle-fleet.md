@@ -74,5 +74,6 @@ Not done: a bound on a server's connections, and batches of root commits.
 
 After these changes `RemirroringOfTwoLostHostsSparesOtherVolumes` failed on its seed, with a `write_p99_ratio`
 of 2.12 against 2. Seeds 1 to 8 suggested a cause (mean 1.81 against 1.59 without the changes), but 20 further
-seeds did not (1.74 against 1.72). Each side exceeds 2 for one of the 28 seeds. The test is unchanged, and why
-a single window of 100 ms can be that slow is unknown.
+seeds did not (1.74 against 1.72). Each side exceeds 2 for one of the 28 seeds. The test is unchanged. With two traced
+seeds, writes of 4 to 6 ms occur on several hosts while they re-mirror, and never before. A copy has up to 2 MiB
+in flight, which occupies that scenario's cache device for 7 ms; that this is the cause was not tested.
