@@ -97,6 +97,25 @@ The figures are means of two hosts and two intervals of 10 s.
 A turn of 250 µs frees about 7% of the thread, and adds about 0.6 ms to each of a miss's two or three passes through it. So `SaturationDetector` applies it only after 100 ms in which the thread was
 95% busy and requests took a quarter. The host is then falling behind anyway. A lone sequential writer does not trigger it. The detector itself was not measured.
 
+## Fewer sends on a saturated thread
+
+With long spans and map runs, sends still took 29 to 32% of the thread. A trace of 2 s had 6,000 sends of small calls, 1,300 of collection's requests and 2,300 of units. An iteration sent
+after the responses, again after the new requests, and after each background slice. Now a saturated thread starts newly scheduled tasks at one point of an iteration, at most every 400 µs.
+It also starts them as soon as it has no other work, so it never idles over an unsent message.
+
+An experiment changed the interval every 53 ms, on the busy development machine. The full host is one run of `full-host-large --scale 0.15`, in the 15 periods of 4 s in which a back thread was 94% busy.
+Its work counts a read call as 8 encoded pages, with the standard error over the periods. The cold reads, at depth 128, did not saturate the thread there, so the experiment forced the deferral.
+
+| Interval, µs | Full host: sends for a second of CPU time | Its work for that time | Cold reads: sends for a read | µs of CPU time for a read |
+|---|---|---|---|---|
+| No deferral | 11,960 | 1 | 0.54 | 16.5 |
+| 0: once in each iteration | 11,250 | 1.04 ± 0.02 | 0.50 | 16.1 |
+| **400** | 10,940 | 1.04 ± 0.02 | 0.43 | 15.5 |
+| 1,200 | 10,150 | 1.05 ± 0.02 | 0.41 | 15.2 |
+
+The longest interval adds little, and would delay both passes of a miss. The gain needs several calls for one server within an interval, so it disappears with hundreds of storage nodes.
+It was not measured on the dedicated machine.
+
 ## What stands in the way
 
 These are the medians of the full host above, in percent of the back thread.

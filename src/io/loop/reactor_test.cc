@@ -4,8 +4,12 @@
 
 #include <string>
 
+#include "io/loop/work_scheduler.h"
+
 namespace twinblk {
 namespace {
+
+using namespace std::chrono_literals;
 
 // Appends its name to `trace` in each slice.
 struct TracingTask final : Reactor::Task {
@@ -39,6 +43,66 @@ TEST(ReactorTest, TasksRunByPriorityAndTakeTurns) {
     reactor->poll(Duration::zero());
   }
   EXPECT_EQ(trace, "slslABABA");
+}
+
+// Each iteration follows a poll at a given time, and the thread has always been busy until then.
+class DeferredTaskTest : public ::testing::Test {
+ protected:
+  struct RequestSource final : Poller {
+    bool poll_memory() override { return has_requests; }
+    bool enable_notifications() override { return true; }
+
+    bool has_requests = true;
+  };
+
+  DeferredTaskTest() { reactor->get_pollers().add_poller(requests); }
+
+  bool run_iteration_after(Duration delay) {
+    reactor->get_statistics().busy_duration += delay;
+    scheduler.record_poll(now += delay);
+    return scheduler.run_iteration();
+  }
+  // Ends with the first iteration of an interval.
+  void saturate_thread() {
+    run_iteration_after(SaturationDetector::kWindow);
+    run_iteration_after(1us);
+  }
+
+  const std::shared_ptr<Reactor> reactor = *Reactor::create();
+  WorkScheduler scheduler{*reactor};
+  RequestSource requests;
+  TimePoint now;
+  std::string trace;
+  TracingTask small{trace, 's', Reactor::Priority::kSmall, 1};
+  TracingTask bulk{trace, 'B', Reactor::Priority::kBackground, 1};
+};
+
+TEST_F(DeferredTaskTest, SaturatedBackThreadDefersATaskForABoundedTime) {
+  reactor->enable_large_slices();
+  saturate_thread();
+  reactor->schedule_task(small);
+  run_iteration_after(399us);
+  EXPECT_EQ(trace, "");
+  run_iteration_after(1us);
+  EXPECT_EQ(trace, "s");
+}
+
+TEST_F(DeferredTaskTest, DeferredTasksRunBeforeTheLoopMaySleep) {
+  reactor->enable_large_slices();
+  saturate_thread();
+  reactor->schedule_task(small);
+  reactor->schedule_task(bulk);
+  requests.has_requests = false;
+  EXPECT_TRUE(run_iteration_after(1us));
+  EXPECT_EQ(trace, "sB");
+  EXPECT_FALSE(run_iteration_after(1us));
+}
+
+TEST_F(DeferredTaskTest, SaturatedShardDefersNoTask) {
+  saturate_thread();
+  reactor->schedule_task(small);
+  run_iteration_after(1us);
+  EXPECT_EQ(trace, "s");
 }
 
 }  // namespace

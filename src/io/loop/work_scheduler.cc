@@ -22,6 +22,9 @@ constexpr Duration kMaxBacklogTurn = std::chrono::microseconds(60);
 // Bulk data evicts the code and state of requests from the processor's cache, so those that
 // accumulate meanwhile take a seventh less time.
 constexpr Duration kSaturatedTurn = std::chrono::microseconds(250);
+// A send takes as long as the rest of a read. So a saturated thread starts newly scheduled tasks
+// only at this interval, or when it has no other work, and a connection's messages share a send.
+constexpr Duration kSaturatedTaskInterval = std::chrono::microseconds(400);
 constexpr Duration kMaxReadDeferral = std::chrono::microseconds(400);
 constexpr std::uint64_t kMaintenanceInterval = 3;
 constexpr Duration kSmallWriteMemory = std::chrono::milliseconds(20);
@@ -47,7 +50,18 @@ bool resume_first(std::deque<Promise<void>>& promises) {
 }  // namespace
 
 bool WorkScheduler::run_iteration() {
-  const bool has_served_requests = serve_requests();
+  // The second call runs the deferred tasks before the loop may sleep.
+  return (saturation_.is_saturated() && run_work(/*defers_tasks=*/true)) ||
+         run_work(/*defers_tasks=*/false);
+}
+
+bool WorkScheduler::run_work(bool defers_tasks) {
+  are_tasks_deferred_ = defers_tasks;
+  bool has_served_requests = serve_requests();
+  if (defers_tasks && poll_time_ >= task_deadline_) {
+    has_served_requests |= reactor_.run_small_tasks();
+    task_deadline_ = poll_time_ + kSaturatedTaskInterval;
+  }
   const bool has_background_work = reactor_.has_large_slices()
                                        ? run_batching_turn(has_served_requests)
                                        : run_background_work(has_served_requests);
@@ -105,7 +119,7 @@ bool WorkScheduler::serve_requests() {
 
 bool WorkScheduler::run_small_work() {
   const bool has_coroutine = run_ready_coroutines();
-  return reactor_.run_small_tasks() || has_coroutine;
+  return (!are_tasks_deferred_ && reactor_.run_small_tasks()) || has_coroutine;
 }
 
 bool WorkScheduler::run_batch() {

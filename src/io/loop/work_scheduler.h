@@ -36,6 +36,7 @@ class WorkScheduler {
 
  private:
   // These return true if such work ran or is waiting.
+  bool run_work(bool defers_tasks);
   bool serve_requests();
   bool run_small_work();
   bool run_batch();
@@ -59,6 +60,8 @@ class WorkScheduler {
   TimePoint backlog_start_time_;  // Of the last poll after which no large request waited.
   Duration background_credit_{};
   SaturationDetector saturation_;
+  bool are_tasks_deferred_ = false;  // Newly scheduled ones wait for task_deadline_.
+  TimePoint task_deadline_;
   std::uint64_t slice_count_ = 0;
   std::vector<Promise<void>> yield_promises_;
   std::vector<Promise<void>> batch_promises_;
