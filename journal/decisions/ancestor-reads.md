@@ -30,4 +30,6 @@ only while the dropped ancestor's own root is unreachable, and the simulated clu
 | With the bits | 39 | | 86 | 2.2 |
 | Again, with a longer warm-up | 50 and 41 | 76 | 68 | 1.4 to 1.7 |
 
+By CPU samples, the last row is 21, 33 and 35 µs, with the same share of the kernel in each: the reads of an image were batched less.
+
 The depth no longer matters. The rest is the path of any snapshot's read, which watches for a newer root.

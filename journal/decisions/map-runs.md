@@ -12,6 +12,7 @@ collectable, publishes the watermark, frees the overlay's memory, and finds the 
 
 In `full-host-large --scale 0.25` the map is a smaller matter. One profile of the back thread at 98acf307 (43,000 samples) gave it 11%: the overlay 3.9,
 the read path 1.9, merges 1.6, the stripe table 1.1, encoding and decoding leaves 1.0, stripe batches 1.0, and collection 0.6. An index within each leaf could save about 0.5%, and was not built.
+With this change and long spans the share is 12.6% of a cheaper thread, so this is **no measured gain for that benchmark**. Its volumes at that scale are mostly too small for runs, and no function has over 1.5%.
 
 ## Options
 
@@ -54,6 +55,7 @@ The scenario used to measure only the checkpoint at a detach. That would now lea
 | An eighth of the live blocks, or half of the garbage allowance | The overwritten blocks count as live until then, so the estimate of the garbage may be wrong by that much |
 | A 64th when idle or detached | Nothing else would free them. It keeps the space at rest within 1.6% |
 | 4 million blocks | 76 MB and 0.4 s of a load, beside up to 3 million replayed entries |
+| 2,000 blocks for each paid IOPS | After the loss of a rack the backend is saturated, and a load has only the paid rate. 44 MB would take 5 s at 500 IOPS; this takes 1.3 s (both calculated) |
 | 128 leaves, plus one for 64 blocks | Such a merge costs less than 1.3 MB plus 150 B a block, so sequential writes and small volumes keep exact counts |
 
 I expected runs to cost copies, since collection sees overwrites later, and calculated a best limit of an eighth of the allowance. That was wrong.
@@ -85,7 +87,7 @@ both structures wait for about three cache misses.
 - A lost run page counts as a lost checkpoint, where a lost leaf costs only its blocks. Treating its blocks as lost would make that permanent
   at the next merge, although a drive may return. This adds at most 8 stripes, plus one for each 370,000 changes, to those whose loss refuses the volume; a busy volume
   already had up to 3,000. A holder replaces a lost page within eight checkpoints. A salvage reads the summaries of the checkpoint's stripes.
-- A new holder reads up to 44 MB of runs before its first read. On a saturated backend that is paced: calculated, up to 5 s more at 500 paid IOPS, and 0.1 s at 20,000. Writes do not wait for it.
+- A new holder reads the runs before its first read: up to 0.4 s, or 1.3 s on a saturated backend. Writes do not wait for that.
 - A nearly full cluster merges at every checkpoint, as before, since it needs each dead page.
 
 ## What remains
@@ -96,6 +98,7 @@ A checkpoint still writes the list of all live stripes, 22 bytes each, and visit
 
 Commits, fences and the rule of deletion are unchanged: run pages are map pages, in stripes that the checkpoint lists. So no new model was checked.
 The two model tests force runs in three quarters of their seeds, and passed 4,000 new seeds each. The cluster's random scenarios force them in a third.
+On real processes, twelve rounds of scattered writes and discards with a detach after each, a snapshot and its clone read back right, and `volume check` passed.
 
 | Mutation | Fails in `MapRunsTest` | Model tests |
 |---|---|---|

@@ -9,7 +9,7 @@ reader, the checkpointer, the loader and the deleter, each with its own arithmet
 | `DeletionQueue` | The anchor, the reads in progress, and the retired stripes and checkpoints | Private, without I/O. One `Barrier` states what must precede any deletion |
 | `MapLayers` | The overlays, and the immutable tree and catalog | Public fields |
 
-The context now has 17 fields, and the three operations that change several parts together.
+The context now has 18 fields, and the three operations that change several parts together.
 
 The change had to keep every behaviour, so it adds no suspension point: the failure went into `CommitLog` rather than into a wrapper around it.
 24 seeds of the cluster's random scenarios ran the same 4,519,970 events before and after.

@@ -33,6 +33,7 @@ class HeldVolume final : public CommittingVolume {
     layers_.emplace(*volume_, clients_.legacy_client);
     if (rate_) {
       layers_->set_rate(*rate_);
+      volume_->set_paid_iops(rate_->paid_iops);
     }
     co_return make_root_state();
   }
@@ -146,6 +147,7 @@ class HeldVolume final : public CommittingVolume {
     rate_ = rate;
     if (layers_) {
       layers_->set_rate(rate);
+      volume_->set_paid_iops(rate.paid_iops);
     }
   }
   void record_split_reads(std::uint64_t paid_io_count) override {

@@ -126,6 +126,8 @@ class OpenStripeVolume final : public StripeVolume {
     co_return get_commit_state();
   }
 
+  void set_paid_iops(std::uint64_t paid_iops) override { context_.paid_iops = paid_iops; }
+
   void set_closed_groups(std::set<GroupId> group_ids) override {
     if (group_ids != context_.closed_groups) {
       context_.closed_groups = std::move(group_ids);

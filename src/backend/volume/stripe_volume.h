@@ -134,6 +134,8 @@ class StripeVolume {
   // keeps anchoring commits meanwhile. Abandoning it is harmless.
   virtual Future<Status> collect_before_release() = 0;
 
+  // Limits the map's runs to what the next holder can load at this rate.
+  virtual void set_paid_iops(std::uint64_t paid_iops) = 0;
   // Rewrites the stripes of these groups in the background, unless the cluster is nearly full.
   virtual void set_closed_groups(std::set<GroupId> group_ids) = 0;
   // The same for the stripes without a key, whose blocks it encrypts. `key` is in the root.

@@ -50,7 +50,8 @@ struct VolumeContext {
   absl::flat_hash_map<Ordinal, const StripeBuffer*> unwritten_stripes;
   DeletionQueue deletions{changed};
 
-  // What collection is asked to do, and how it is paced.
+  // What maintenance is asked to do, and how it is paced.
+  std::uint64_t paid_iops = UINT32_MAX;
   std::set<GroupId> closed_groups;
   std::optional<BlockCipher> cipher;    // If present, relocation encrypts plaintext blocks.
   std::uint64_t guest_block_count = 0;  // Written since the volume was opened.

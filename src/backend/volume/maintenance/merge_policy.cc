@@ -10,8 +10,10 @@ namespace {
 constexpr double kMaxBusyFraction = 1.0 / 8;
 constexpr double kMaxIdleFraction = 1.0 / 64;
 constexpr double kMaxAllowanceFraction = 0.5;
-// The next holder loads the runs before its first read.
+// The next holder loads the runs before its first read. On a saturated backend it has only the paid
+// rate, at which the second limit takes 1.3 s.
 constexpr std::uint64_t kMaxUnmergedBlockCount = 4'000'000;
+constexpr std::uint64_t kMaxUnmergedBlocksPerPaidIops = 2000;
 // A merge is cheap if it has this many blocks for each leaf beyond cheap_leaf_count.
 constexpr std::uint64_t kCheapBlocksPerLeaf = 64;
 
@@ -26,7 +28,8 @@ bool exceeds_block_limit(const VolumeContext& context, bool is_idle) {
       std::min(is_idle ? kMaxIdleFraction : kMaxBusyFraction, kMaxAllowanceFraction * allowance);
   const auto live_count = static_cast<double>(context.stripes.get_totals().live_page_count);
   const std::uint64_t max_count =
-      std::min(static_cast<std::uint64_t>(fraction * live_count), kMaxUnmergedBlockCount);
+      std::min({static_cast<std::uint64_t>(fraction * live_count), kMaxUnmergedBlockCount,
+                kMaxUnmergedBlocksPerPaidIops * context.paid_iops});
   return count_unmerged_blocks(context) >=
          std::max(max_count, context.options.min_merged_block_count);
 }

@@ -115,6 +115,23 @@ TEST_F(MapRunsTest, BusyVolumeKeepsHalfOfItsAllowanceInRunsAndAnIdleOneMergesThe
   expect_merged_leaves();
 }
 
+TEST_F(MapRunsTest, RunsAreLimitedByThePaidRate) {
+  write_blocks({0, 3 * kBlockCount}, 10);
+  for (const std::uint64_t paid_iops : {2U, 1U}) {
+    storage.policy.garbage_allowance = 0.1;
+    release_volume();
+    storage.policy.garbage_allowance = 0.5;
+    get_volume().set_paid_iops(paid_iops);
+    for (std::uint64_t block = 0; block < 3 * kBlockCount; block += 25) {
+      stage_blocks({block, 1}, 11);
+    }
+    commit_extents();
+    finish_background_work();
+    ASSERT_FALSE(storage.root->has_last_commit());
+    EXPECT_EQ(read_last_checkpoint().run_pages.empty(), paid_iops == 1);
+  }
+}
+
 TEST_F(MapRunsTest, AdjacentBlocksAreMergedAtOnce) {
   write_blocks({0, 100}, 11);
   release_volume();
