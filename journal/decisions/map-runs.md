@@ -86,7 +86,7 @@ both structures wait for about three cache misses.
 - `used_bytes` and the snapshots' bytes lag: by up to 1.6% of a large volume at rest, where they were exact.
 - A lost run page counts as a lost checkpoint, where a lost leaf costs only its blocks. Treating its blocks as lost would make that permanent
   at the next merge, although a drive may return. This adds at most 8 stripes, plus one for each 370,000 changes, to those whose loss refuses the volume; a busy volume
-  already had up to 3,000. A holder replaces a lost page within eight checkpoints. A salvage reads the summaries of the checkpoint's stripes.
+  already had up to 3,000. A holder replaces a lost stripe at its next checkpoint, and a lost page within eight. A salvage reads the summaries of the checkpoint's stripes.
 - A new holder reads the runs before its first read: up to 0.4 s, or 1.3 s on a saturated backend. Writes do not wait for that.
 - A nearly full cluster merges at every checkpoint, as before, since it needs each dead page.
 
@@ -114,6 +114,9 @@ On real processes, twelve rounds of scattered writes and discards with a detach 
 | Memory pressure does not merge | `RunsAreMergedWhenTheirMemoryIsNeeded` | Fail |
 | A run follows deferred entries | It aborts | Pass |
 | Runs before the upgrade is finalized | `NoRunIsWrittenBeforeTheUpgradeIsFinalized` | Pass |
+
+A review found two faults of the first version. Any closed group in the cluster made every volume merge. And a holder kept a destroyed stripe of its
+runs for up to eight checkpoints, so a volume that had survived the loss would have been refused at its next attach.
 
 The first limit for a cheap merge followed the stripe size, so the simulations' small stripes gave every test runs. One that needs a
 parent's leaves to be replaced within a second then no longer saw that. A constant is also the better rule.

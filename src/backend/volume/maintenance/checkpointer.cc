@@ -1,6 +1,7 @@
 #include "backend/volume/maintenance/checkpointer.h"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "backend/volume/maintenance/leaf_merger.h"
@@ -16,6 +17,7 @@ constexpr std::size_t kMaxUndersizedMapStripeCount = 3;
 // entries than this on average, which is about half of a page.
 constexpr std::size_t kMaxRunCount = 8;
 constexpr std::size_t kMinEntriesPerRunPage = 160;
+constexpr Duration kRunConfirmationTimeout = std::chrono::seconds(1);
 
 using PageCounts = absl::flat_hash_map<Ordinal, std::uint32_t>;
 using PageLists = std::array<const std::vector<PageReference>*, 4>;  // Each may be null.
@@ -76,6 +78,28 @@ class Checkpointer {
     co_await write_index_pages(batch, std::move(merged.changed_keys));
   }
 
+  Future<bool> can_keep_runs(const std::vector<PageReference>& pages) {
+    const PageCounts counts = co_await count_map_pages(PageLists{&pages});
+    // Each run has at most one stripe that is not full.
+    if (counts.size() >= pages.size() / context_.options.stripe_data_page_count + kMaxRunCount ||
+        pages.size() >= tree_->deferred.count_entries() / kMinEntriesPerRunPage + kMaxRunCount) {
+      co_return false;
+    }
+    // The next holder would refuse a checkpoint with a lost run, which this one can still replace.
+    std::map<Ordinal, StripePointer> pointers;
+    for (const auto& [ordinal, count] : counts) {
+      pointers[ordinal] = context_.stripes.find_stripe(ordinal)->descriptor.stored.pointer;
+    }
+    for (const auto& [ordinal, pointer] : pointers) {
+      const Status status = co_await limit_duration(context_.loop, kRunConfirmationTimeout,
+                                                    context_.store.confirm_stripe(pointer));
+      if (!status.is_ok()) {
+        co_return false;
+      }
+    }
+    co_return true;
+  }
+
   // Keeps the leaves and the index pages, and adds a run.
   Future<> defer_changes(StripeBatch& batch) {
     COUNT_PROBE("stripe_volume.checkpoint_with_runs");
@@ -83,11 +107,8 @@ class Checkpointer {
     tree_->leaves = previous.leaves;
     tree_->index_pages = previous.index_pages;
     tree_->deferred = co_await defer_frozen_entries(context_);
-    const PageCounts run_counts = co_await count_map_pages(PageLists{&previous.run_pages});
-    const std::size_t page_count = previous.run_pages.size();
-    // Each run has at most one stripe that is not full.
-    if (run_counts.size() < page_count / context_.options.stripe_data_page_count + kMaxRunCount &&
-        page_count < tree_->deferred.count_entries() / kMinEntriesPerRunPage + kMaxRunCount) {
+    const bool keeps_runs = co_await can_keep_runs(previous.run_pages);
+    if (keeps_runs) {
       tree_->run_pages = previous.run_pages;
       co_await write_run(context_.loop, context_.map.frozen, batch, tree_->run_pages);
       co_return;

@@ -34,11 +34,24 @@ bool exceeds_block_limit(const VolumeContext& context, bool is_idle) {
          std::max(max_count, context.options.min_merged_block_count);
 }
 
-// Only a merge finds the overwritten blocks (B8), and moves leaves out of a closed group.
+// Only a merge finds the overwritten blocks (B8).
 bool is_space_needed(const VolumeContext& context) {
   const StorePolicy policy = context.store.get_policy();
   return policy.garbage_allowance <= kIdleGarbageAllowance || policy.is_full ||
-         policy.lacks_space || policy.is_exhausted || !context.closed_groups.empty();
+         policy.lacks_space || policy.is_exhausted;
+}
+
+// A merge frees the stripes of the runs, and of the leaves whose blocks have moved.
+Future<bool> has_map_stripe_in_closed_group(VolumeContext& context) {
+  bool is_found = false;
+  const auto check_stripe = [&](const LiveStripe& stripe) {
+    is_found |= !stripe.descriptor.has_data() &&
+                context.closed_groups.contains(stripe.descriptor.stored.pointer.group_id);
+  };
+  if (!context.closed_groups.empty()) {
+    co_await context.stripes.visit_stripes(context.loop, check_stripe);
+  }
+  co_return is_found;
 }
 
 // A merge retries the pages that were unreadable.
@@ -79,12 +92,16 @@ bool is_merge_due(const VolumeContext& context, bool is_idle) {
          (is_space_needed(context) || exceeds_block_limit(context, is_idle));
 }
 
-Future<bool> should_merge_leaves(const VolumeContext& context,
-                                 const proto::SnapshotCatalog& catalog, bool is_idle) {
+Future<bool> should_merge_leaves(VolumeContext& context, const proto::SnapshotCatalog& catalog,
+                                 bool is_idle) {
   if (!context.loop.get_cluster_version().allows(Release::kVersion2) ||
       count_unmerged_blocks(context) == 0 || has_damaged_pages(*context.map.tree) ||
       has_removed_state(context, catalog) || is_space_needed(context) ||
       exceeds_block_limit(context, is_idle)) {
+    co_return true;
+  }
+  const bool must_leave_group = co_await has_map_stripe_in_closed_group(context);
+  if (must_leave_group) {
     co_return true;
   }
   if (count_unmerged_blocks(context) < context.options.min_merged_block_count) {

@@ -11,7 +11,7 @@ namespace twinblk::stripe {
 bool is_merge_due(const VolumeContext& context, bool is_idle);
 
 // Decides for the checkpoint of `context.map.frozen` and `catalog`.
-Future<bool> should_merge_leaves(const VolumeContext& context,
-                                 const proto::SnapshotCatalog& catalog, bool is_idle);
+Future<bool> should_merge_leaves(VolumeContext& context, const proto::SnapshotCatalog& catalog,
+                                 bool is_idle);
 
 }  // namespace twinblk::stripe

@@ -60,13 +60,16 @@ class MapRunsTest : public SnapshotTest {
     verify_volume();
   }
 
-  std::set<std::uint32_t>& lose_first_run_page() {
+  StripePointer find_first_run_stripe() {
     const Checkpoint checkpoint = read_last_checkpoint();
-    const Location location = checkpoint.run_pages.at(0).location;
-    const auto stripe = std::ranges::find(checkpoint.live_stripes, get_ordinal(location),
-                                          &StripeDescriptor::ordinal);
-    auto& pages = storage.stripes.at(stripe->stored.pointer.id).unreadable_pages;
-    pages.insert(get_page(location));
+    const Ordinal ordinal = get_ordinal(checkpoint.run_pages.at(0).location);
+    return std::ranges::find(checkpoint.live_stripes, ordinal, &StripeDescriptor::ordinal)
+        ->stored.pointer;
+  }
+
+  std::set<std::uint32_t>& lose_first_run_page() {
+    auto& pages = storage.stripes.at(find_first_run_stripe().id).unreadable_pages;
+    pages.insert(get_page(read_last_checkpoint().run_pages.at(0).location));
     return pages;
   }
 
@@ -255,6 +258,25 @@ TEST_F(MapRunsTest, HolderReplacesALostRunPageWithinEightCheckpoints) {
   }
   crash_and_reopen();
   EXPECT_THAT(read_values({0, 3}), ElementsAre(10, 11, 19));
+}
+
+TEST_F(MapRunsTest, NextCheckpointReplacesALostStripeOfTheRuns) {
+  write_scattered_blocks(1, 11);
+  storage.erase_stripe(find_first_run_stripe().id);
+  write_scattered_blocks(2, 12);
+  crash_and_reopen();
+  EXPECT_THAT(read_values({0, 3}), ElementsAre(10, 11, 12));
+}
+
+TEST_F(MapRunsTest, OnlyAClosedGroupWithMapPagesCausesAMerge) {
+  write_scattered_blocks(1, 11);
+  const StripePointer stripe = find_first_run_stripe();
+  get_volume().set_closed_groups({GroupId{to_integer(stripe.group_id) + 1000}});
+  finish_background_work();
+  expect_runs();
+  get_volume().set_closed_groups({stripe.group_id});
+  EXPECT_TRUE(simulator.run_until([&] { return !storage.stripes.contains(stripe.id); },
+                                  std::chrono::minutes(1)));
 }
 
 TEST_F(MapRunsTest, RunsOverALostLeafStayReadableThroughAMerge) {
