@@ -49,6 +49,29 @@ A smaller limit would throttle small volumes at each checkpoint, so it stays. A 
 | 98acf307 | 0.98 | 33.1 |
 | Spans of 60 s | 0.84 | 29.2 |
 
+| Other single runs on four shared CPUs | Result | Target |
+|---|---|---|
+| `bench/cliffs.py light-writer`, together with the map's runs | 1.61 backend bytes for a byte; 5.9 at 38b6b234 | 2.5 |
+| `bench/failover long-span`: the first write after the owner's death, with 650,000 dirty records | 1.13 s. A steady writer has at most 840,000 | 2 s |
+| `host_memory_benchmark`: all indexes of a 2 TB host at their limits | 4.6 GB, of which the log's take 0.5 | 8 GB |
+
+The checkpoint timer stayed at five minutes, since a light volume's checkpoint now appends a run and rewrites no leaf.
+
+## A quarter of `full-host-large`
+
+`bench/performance.py full-host-large --scale 0.25 --duration 20 --profile`, three alternating runs on a dedicated 32-core machine. Both are baf3bb2b, and the first has
+the former spans, the order by address and serial collection. One run had 0.23 cores withheld by the hypervisor. No read was wrong.
+
+| | Former policy | baf3bb2b |
+|---|---|---|
+| Paid IOPS served of 59,968 | 59,930; 55,592; 59,022 | 50,479 (withheld); 59,963; 59,893 |
+| Write p99, ms | 354; 3,137; 1,334 | 6,644; 2.1; 1,283 |
+| Cache device reads a second; their MB/s | 36,300 to 36,500; 374 to 398 | 28,100 to 29,500; 513 to 550 |
+| Absorbed; stripe fill; copies for a block | 0.17 to 0.18; 0.44 to 0.47; 0.33 to 0.35 | 0.17; 0.43 to 0.50; 0.33 to 0.40 |
+| Back thread busy | 100% | 100% |
+
+**The log's order saves a fifth of the device's reads, and the spans gained nothing here.** At this scale the budgets hold 1.4 s, and the saturated back thread delays destage, so no writer was steady.
+
 ## Decisions
 
 | Question | Choice | Rejected |
