@@ -67,6 +67,7 @@ TEST_F(RateReportTest, BackendCapacityIsThatOfTheSaturatedDevices) {
   options.storage_count = 3;
   // No block is overwritten, since the capacity excludes the work of collection.
   volume_size_bytes = kGiB;
+  options.storage_size_bytes = kLargeDriveBytes;
   start_cluster();
   for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
     node->devices.front()->get_options().service_time = 1ms;
