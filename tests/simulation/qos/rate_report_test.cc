@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <deque>
+
 #include "host/host_options.h"
 #include "metadata/transfer.h"
 #include "support/cluster/scripted_fixture.h"
@@ -63,16 +65,28 @@ TEST_F(RateReportTest, LimitCoversReadsAndWritesTogether) {
   EXPECT_NEAR(static_cast<double>(show_volume().delivered_iops()), 1000, 50);
 }
 
+// The capacity excludes the work of checkpoints and collection, which reads do not cause.
 TEST_F(RateReportTest, BackendCapacityIsThatOfTheSaturatedDevices) {
   options.storage_count = 3;
-  // No block is overwritten, since the capacity excludes the work of collection.
-  volume_size_bytes = kGiB;
-  options.storage_size_bytes = kLargeDriveBytes;
   start_cluster();
+  const std::uint64_t block_count = volume_size_bytes / kBlockSize;
+  for (std::uint64_t block = 0; block < block_count; block += 64) {
+    ASSERT_OK(run_operation(get_guest(*owner).write_blocks({block, 64}, 1)));
+  }
+  ASSERT_OK(run_operation(destage_volume()));
+  simulator->run_for(3s);
   for (SimulatedNode* node : cluster->list_nodes(NodeType::kStorage)) {
     node->devices.front()->get_options().service_time = 1ms;
   }
-  write_for(10s);
+  const Duration end_time = simulator->get_elapsed_time() + 4s;
+  std::deque<Future<Result<int>>> reads;
+  for (std::uint64_t block = 0; simulator->get_elapsed_time() < end_time; block += 1201) {
+    reads.push_back(get_guest(*owner).read_block(block % block_count));
+    if (reads.size() == 64) {
+      ASSERT_TRUE(run_operation(std::move(reads.front())).is_ok());
+      reads.pop_front();
+    }
+  }
   EXPECT_NEAR(static_cast<double>(run_operation(cluster->get_status())->backend_capacity_iops()),
               3000, 600);
 }
