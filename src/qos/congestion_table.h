@@ -10,8 +10,10 @@
 
 namespace twinblk::qos {
 
-// A host's view of congestion: the latest signal of each storage shard, and its own price for
-// the queues between its volumes and all of them.
+class LinkMonitor;
+
+// A host's view of congestion: the latest signal of each storage shard, that of its link, and its
+// own price for the other queues between its volumes and the shards.
 class CongestionTable {
  public:
   struct Response {
@@ -24,13 +26,22 @@ class CongestionTable {
 
   explicit CongestionTable(EventLoop& loop) : path_(loop) {}
 
+  // The monitor of the connections to the shards, or null. It outlives this object.
+  void set_link(LinkMonitor* link);
+  // See LinkScheduler::get_reservation_divisor().
+  double get_link_divisor(TimePoint now) const;
+  // See LinkScheduler::get_burst_bytes().
+  std::uint64_t get_burst_bytes(TimePoint now) const;
+
   void record_response(const Response& response, VolumePacer& pacer, TimePoint now);
   // For a response whose latency says nothing about the volumes' reservations.
   void record_signal(std::uint32_t shard_id, Congestion congestion, TimePoint now);
   // Accounts for a request to `shard_id`, and returns `tag` with this host's view of the latency.
-  RequestTag complete_tag(std::uint32_t shard_id, double cost, RequestTag tag, TimePoint now);
+  RequestTag complete_tag(std::uint32_t shard_id, double cost, RequestTag tag, TimePoint now,
+                          Traffic traffic = Traffic::kRead);
 
-  Congestion get_congestion(std::uint32_t shard_id, TimePoint now) const;
+  Congestion get_congestion(std::uint32_t shard_id, TimePoint now,
+                            Traffic traffic = Traffic::kRead) const;
   // True if recent requests spent most of their time outside the shards: in this host's threads or
   // on the network. No price shows that, because a shard's also follows its hosts' latency.
   bool is_host_saturated() const { return transit_excess_ > Duration::zero(); }
@@ -59,6 +70,7 @@ class CongestionTable {
   TimePoint pressure_expiry_;
   LatencyPrice latency_price_;
   PathMonitor path_;
+  LinkMonitor* link_ = nullptr;
 };
 
 }  // namespace twinblk::qos
