@@ -12,6 +12,7 @@
 #include "manager/placement/deleted_drives.h"
 #include "manager/placement/group_health.h"
 #include "proto/control.pb.h"
+#include "proto/heartbeat.pb.h"
 #include "rpc/rpc_server.h"
 
 namespace twinblk::stripe {
@@ -91,6 +92,15 @@ class ActiveController final : public GroupController {
           }
           control_loop_.get_monitor().record_failed_request(DriveId{request.body.failed_drive_id()},
                                                             peer.name);
+          return Future<Result<Message<proto::EmptyResponse>>>::make_ready(
+              Message<proto::EmptyResponse>());
+        });
+    rpc_server.register_method<proto::ReportLateDrivesRequest, proto::EmptyResponse>(
+        {"host", "manager"}, [this](const PeerIdentity& peer, const auto& request) {
+          for (const std::uint64_t drive_id : request.body.drive_ids()) {
+            control_loop_.get_monitor().record_slow_report(DriveId{drive_id}, peer.name,
+                                                           loop_.get_time(), /*is_only_late=*/true);
+          }
           return Future<Result<Message<proto::EmptyResponse>>>::make_ready(
               Message<proto::EmptyResponse>());
         });

@@ -69,7 +69,7 @@ void SuspensionMonitor::LatencySeries::add_sample(std::uint64_t latency_us, Time
 }
 
 void SuspensionMonitor::record_slow_report(DriveId drive_id, const std::string& reporter,
-                                           TimePoint now) {
+                                           TimePoint now, bool is_only_late) {
   const auto entry = histories_.find(drive_id);
   if (entry == histories_.end() || now < entry->second.min_report_time) {
     return;
@@ -81,6 +81,7 @@ void SuspensionMonitor::record_slow_report(DriveId drive_id, const std::string& 
     reports = ReportSeries{.first_reporter = reporter, .first_time = now};
   }
   reports->last_time = now;
+  reports->is_only_late &= is_only_late;
   reports->is_confirmed |= reporter != reports->first_reporter ||
                            now - reports->first_time >= options_.eviction_delay / 2;
 }
@@ -154,9 +155,12 @@ void SuspensionMonitor::update_drives(FleetView& view, TimePoint poll_time, Time
     History& history = histories_[drive.get_id()];
     // After a failed poll or a high latency, this manager is the second observer.
     const bool is_reported = std::exchange(history.is_reported_slow, false);
-    const bool is_report_confirmed = is_reported &&
-                                     (are_reports_rare || drive.rack_index == reported_rack) &&
-                                     (history.reports->is_confirmed || drive.report == nullptr);
+    const bool is_report_confirmed =
+        is_reported && (are_reports_rare || drive.rack_index == reported_rack) &&
+        (drive.report == nullptr ||
+         (history.reports->is_confirmed &&
+          (!history.reports->is_only_late ||
+           drive.report->status.operation_time_us() > kMinElevatedLatencyUs)));
     const bool is_latency_confirmed =
         history.high_latency_time && is_high_latency_rare &&
         (is_reported || now - *history.high_latency_time > 2 * options_.eviction_delay);

@@ -23,8 +23,10 @@ class SuspensionMonitor {
  public:
   explicit SuspensionMonitor(const ControllerOptions& options) : options_(options) {}
 
-  // Ignores a drive that no poll has shown.
-  void record_slow_report(DriveId drive_id, const std::string& reporter, TimePoint now);
+  // Ignores a drive that no poll has shown. Reports that are only late, because the server answers
+  // the reporter's pings, need a failed poll or an elevated latency too.
+  void record_slow_report(DriveId drive_id, const std::string& reporter, TimePoint now,
+                          bool is_only_late = false);
   // It only sets Drive.fault_reporter.
   void record_failed_request(DriveId drive_id, const std::string& reporter);
   // Updates the suspension in each drive's record, and sets is_overdue. The poll of `view` began at
@@ -37,6 +39,7 @@ class SuspensionMonitor {
     std::string first_reporter;
     TimePoint first_time;
     TimePoint last_time;
+    bool is_only_late = true;
     bool is_confirmed = false;  // By a second reporter or by its duration.
   };
   // Consecutive polls that showed an elevated latency.

@@ -103,6 +103,21 @@ TEST_F(SuspensionMonitorTest, IsolatedReportsOfOneHostSuspendNothing) {
   }
 }
 
+TEST_F(SuspensionMonitorTest, LatenessOfAServerThatAnswersSuspendsOnlyASlowDrive) {
+  const auto count_suspensions_after_reports = [this] {
+    for (const char* host : {"host0", "host1"}) {
+      monitor_.record_slow_report(DriveId{servers_[0].drives[0].status.id()}, host, now_,
+                                  /*is_only_late=*/true);
+    }
+    return count_suspensions_after_poll();
+  };
+  for (int poll = 0; poll < 20; ++poll) {
+    EXPECT_EQ(count_suspensions_after_reports(), 0);
+  }
+  set_first_latency(60ms);
+  EXPECT_EQ(count_suspensions_after_reports(), 1);
+}
+
 TEST_F(SuspensionMonitorTest, PersistentReportsOfOneHostSuspendTheDrive) {
   for (const int expected_count : {0, 0, 1}) {
     report_drive("host0");

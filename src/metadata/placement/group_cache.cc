@@ -10,6 +10,7 @@
 #include "base/probe.h"
 #include "metadata/placement/group_table.h"
 #include "metadata/placement/space_estimate.h"
+#include "proto/heartbeat.pb.h"
 
 namespace twinblk::stripe {
 namespace {
@@ -32,6 +33,10 @@ constexpr Duration kMaxPingLatency = 200ms;
 // has lasted, until a probe closes it.
 constexpr Duration kMinRecoveryDelay = 1s;
 constexpr Duration kMaxRecoveryDelay = 6s;
+// A server that answers pings counts as failed once requests have been late for this long, without
+// a longer gap than the other.
+constexpr Duration kMaxLateDuration = 2s;
+constexpr Duration kMaxLateGap = 400ms;
 constexpr int kMaxPageCount = 1024;
 
 class PolledGroupCache final : public GroupCache {
@@ -79,7 +84,7 @@ class PolledGroupCache final : public GroupCache {
       COUNT_PROBE("stripe_placement.slow_report_withheld");
       return;
     }
-    slow_drive_ids_.insert(to_integer(drive_id));
+    (is_only_late(drive_id, now) ? late_drive_ids_ : slow_drive_ids_).insert(to_integer(drive_id));
     if (!slow_reports_.is_pending()) {
       slow_reports_ = send_slow_reports();
     }
@@ -145,6 +150,34 @@ class PolledGroupCache final : public GroupCache {
   void prefer_managers() override { prefers_managers_ = true; }
 
  private:
+  struct LateDrive {
+    TimePoint first_time;
+    TimePoint last_time;
+    TimePoint ping_time;
+    Future<Result<Message<proto::EmptyResponse>>> ping;
+  };
+
+  // The ping shares its connection with the late requests, so it also finds a blocked path.
+  bool is_only_late(DriveId drive_id, TimePoint now) {
+    if (!loop_.get_cluster_version().allows(Release::kVersion2)) {
+      return false;
+    }
+    std::erase_if(late_drives_,
+                  [now](const auto& entry) { return now > entry.second.last_time + kMaxLateGap; });
+    LateDrive& drive =
+        late_drives_.try_emplace(drive_id, LateDrive{.first_time = now}).first->second;
+    drive.last_time = now;
+    const bool is_silent = drive.ping.is_pending()
+                               ? now > drive.ping_time + kMaxPingLatency
+                               : drive.ping.is_ready() && !drive.ping.get_value().is_ok();
+    if (!drive.ping.is_pending()) {
+      drive.ping_time = now;
+      drive.ping = rpc_client_.call<proto::EmptyResponse>(
+          get_endpoint(drive_id), proto::PingRequest(), {.timeout = kPingTimeout});
+    }
+    return !is_silent && now < drive.first_time + kMaxLateDuration;
+  }
+
   std::int64_t count_drives() const { return std::ssize(table_.get_drives()); }
 
   bool is_in_service(DriveId drive_id) const {
@@ -287,13 +320,21 @@ class PolledGroupCache final : public GroupCache {
     }
   }
 
-  Future<> send_slow_reports() {
-    while (!slow_drive_ids_.empty()) {
-      proto::ReportSlowDrivesRequest request;
-      request.mutable_drive_ids()->Add(slow_drive_ids_.begin(), slow_drive_ids_.end());
-      slow_drive_ids_.clear();
+  template <typename Request>
+  Future<> send_report(std::set<std::uint64_t>& drive_ids) {
+    if (!drive_ids.empty()) {
+      Request request;
+      request.mutable_drive_ids()->Add(drive_ids.begin(), drive_ids.end());
+      drive_ids.clear();
       static_cast<void>(
           co_await manager_client_.call<proto::EmptyResponse>(request, kFetchTimeout));
+    }
+  }
+
+  Future<> send_slow_reports() {
+    while (!slow_drive_ids_.empty() || !late_drive_ids_.empty()) {
+      co_await send_report<proto::ReportSlowDrivesRequest>(slow_drive_ids_);
+      co_await send_report<proto::ReportLateDrivesRequest>(late_drive_ids_);
       co_await loop_.sleep_for(kSlowReportInterval);
     }
   }
@@ -305,6 +346,8 @@ class PolledGroupCache final : public GroupCache {
   SpaceEstimate space_;
   TimePoint next_space_time_ = TimePoint::min();
   std::set<std::uint64_t> slow_drive_ids_;
+  std::set<std::uint64_t> late_drive_ids_;
+  std::map<DriveId, LateDrive> late_drives_;
   TimePoint ping_time_;
   TimePoint recovery_time_;
   bool is_refresh_requested_ = false;

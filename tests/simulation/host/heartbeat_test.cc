@@ -212,6 +212,21 @@ TEST_F(HeartbeatTest, MirrorWithASlowDeviceIsReplacedOnceAndNamed) {
   EXPECT_THAT(run_operation(cluster->get_status())->warnings(), testing::IsEmpty());
 }
 
+TEST_F(HeartbeatTest, OnePauseDuringAComparisonDoesNotMakeAMirrorSlow) {
+  start_hosts(3, 3);
+  cluster->get_fabric().set_extra_latency(mirror->name, 10ms);
+  while (count_events("mirror.peers_compared") == 0) {
+    ASSERT_OK(write_block(*owner, 0, 2));
+  }
+  cluster->get_fabric().set_extra_latency(mirror->name, {});
+  simulator->run_for(100ms);
+  cluster->get_fabric().set_partitioned(owner->name, mirror->name, true);
+  simulator->run_for(500ms);
+  cluster->get_fabric().heal_partitions();
+  simulator->run_for(4s);
+  EXPECT_EQ(count_events("mirror.slow_copy_detected"), 0U);
+}
+
 TEST_F(HeartbeatTest, SlowLinkOfTheOwnerReplacesNothingAndNamesTheOwner) {
   start_hosts(4, 4);
   cluster->get_fabric().set_extra_latency(owner->name, 20ms);

@@ -20,6 +20,9 @@ constexpr std::size_t kLargeProbeBytes = 16 * kKiB;
 // A link is slow if probes with at least this round trip take a third of the time.
 constexpr Duration kLateRoundTrip = 8ms;
 constexpr int kLateDurationDivisor = 3;
+// One pause is no slowness, so a probe counts only up to a limit, and several must be late.
+constexpr Duration kMaxLateDuration = 400ms;
+constexpr int kMinLateProbeCount = 4;
 constexpr Duration kSlowDeviceLatency = 25ms;
 // A backlogged log has up to 4 MiB in flight, so this is the latency of a device of 56 MB/s.
 constexpr Duration kSlowBackloggedLatency = 75ms;
@@ -39,7 +42,8 @@ bool is_short_of_cpu(const PeerMeasurement& peer) {
 
 // A slow device causes a backlog now and then, and no queue lets a write end long after later ones.
 bool has_device_queue(const PeerMeasurement& peer) {
-  return 2 * peer.backlog_probe_count >= peer.probe_count && peer.overtaken_write_count < kMinOvertakenWriteCount;
+  return 2 * peer.backlog_probe_count >= peer.probe_count &&
+         peer.overtaken_write_count < kMinOvertakenWriteCount;
 }
 
 // Moving the local copy doubles the load of the link, so a busy local device has a higher limit.
@@ -120,7 +124,10 @@ PeerMeasurement create_measurement(const Peer& peer) {
 
 void PeerMeasurement::record_probe(Duration round_trip, const PeerState& state, TimePoint now) {
   ++probe_count;
-  late_duration += round_trip >= kLateRoundTrip ? round_trip : Duration();
+  if (round_trip >= kLateRoundTrip) {
+    late_duration += std::min(round_trip, kMaxLateDuration);
+    ++late_probe_count;
+  }
   squared_round_trip_sum_s += Seconds(round_trip).count() * Seconds(round_trip).count();
   write_latency_sum += state.get_write_latency();
   peak_scheduling_delay = std::max(peak_scheduling_delay, state.get_scheduling_delay());
@@ -151,6 +158,9 @@ ComparisonVerdict judge_comparison(const Comparison& comparison, const std::stri
   // Errors and silence have their own rules.
   if (suspect.has_failed || (!suspect.has_slow_link() && !has_slow_device(suspect))) {
     return {};
+  }
+  if (!has_slow_device(suspect) && suspect.late_probe_count < kMinLateProbeCount) {
+    return {.is_conclusive = false};
   }
   const Duration delay = suspect.compute_link_delay() + suspect.compute_device_latency();
   Slowness slowness;

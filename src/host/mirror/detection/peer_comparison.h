@@ -23,7 +23,9 @@ struct PeerMeasurement {
   bool is_local = false;
   bool has_failed = false;
   Duration total_duration{};
-  Duration late_duration{};  // In probes with a long round trip.
+  // These two are of the probes with a long round trip.
+  Duration late_duration{};
+  int late_probe_count = 0;
   double squared_round_trip_sum_s = 0;
   Duration write_latency_sum{};
   int probe_count = 0;

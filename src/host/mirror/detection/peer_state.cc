@@ -14,7 +14,7 @@ constexpr Duration kMinSilenceTimeout = 130ms;
 // A lost segment is sent again after a round trip, and the next one may exceed the peak.
 constexpr int kRoundTripFactor = 3;
 constexpr Duration kMaxRoundTripAllowance = 1s;
-constexpr int kSchedulingDelayFactor = 4;
+constexpr int kSchedulingDelayFactor = 3;
 constexpr Duration kMaxSchedulingAllowance = 3500ms;
 // After this long, a silence is a failure even for a shard that hears nobody.
 constexpr Duration kMaxUnconfirmedSilence = 3s;
