@@ -195,6 +195,7 @@ Future<> FragmentWriter::renew_lease_periodically(std::size_t copy_index) {
     const TimePoint send_time = loop_.get_time();
     const CallOptions options{.timeout =
                                   peer_state.get_silence_timeout(send_time) + kUsableLeasePeriod};
+    const PeerState::RoundTrip round_trip = peer_state.start_round_trip(send_time);
     auto call = client_.call<proto::RenewLeaseResponse>(copy.host(), request, options);
     if (!call.is_ready()) {
       Future<> timer = loop_.sleep_for(kLateRenewalDelay);
@@ -213,7 +214,7 @@ Future<> FragmentWriter::renew_lease_periodically(std::size_t copy_index) {
     }
     if (response.is_ok()) {
       const TimePoint now = loop_.get_time();
-      peer_state.record_round_trip(send_time, now);
+      peer_state.record_round_trip(round_trip, now);
       peer_state.record_load(response->body.load(), now);
       state.lease_expiry = send_time + kUsableLeasePeriod;
       state.budget_bytes = response->body.dirty_budget_bytes();

@@ -131,9 +131,24 @@ TEST_P(SilentMirrorTest, SchedulingDelaysBelow100MsSealNothing) {
   EXPECT_EQ(count_events("host.lease_taken_over"), 0U);
 }
 
-// It cannot tell the mirror's silence from a queue in its own link.
-TEST_P(SilentMirrorTest, OwnerThatHearsNoPartnerKeepsItsFragment) {
+TEST_P(SilentMirrorTest, SuddenDelayOfAllPartnersSealsNothing) {
   set_latency_of_other_hosts(200ms);
+  write_serially(10s);
+  EXPECT_EQ(count_seals(), 0U);
+}
+
+TEST_P(SilentMirrorTest, OneEarlierDelayDoesNotLengthenTheStall) {
+  cluster->get_fabric().set_extra_latency(mirror->name, 55ms);
+  ASSERT_GT(measure_write(), 100ms);
+  cluster->get_fabric().set_extra_latency(mirror->name, {});
+  write_serially(300ms);
+  cluster->set_paused(*mirror, true);
+  expect_replacement();
+}
+
+// It cannot tell the mirror's silence from a queue in its own link.
+TEST_P(SilentMirrorTest, OwnerThatHearsNobodyKeepsItsFragment) {
+  cluster->get_fabric().set_extra_latency(owner->name, 200ms);
   write_serially(10s);
   EXPECT_GT(count_events("mirror.silence_not_confirmed"), 0U);
   EXPECT_EQ(count_seals(), 0U);
@@ -149,6 +164,17 @@ TEST_F(HeartbeatTest, OwnerThatHearsFewPartnersAsksAManagerWithin200Ms) {
   EXPECT_LT(measure_write() / 1ms, 200);
   EXPECT_EQ(&find_current_mirror(), &spare);
   EXPECT_GT(count_events("mirror.manager_asked_about_silence"), 0U);
+}
+
+TEST_F(HeartbeatTest, PauseAfterTheLossOfTheThirdRackStallsAWriteForLessThan200Ms) {
+  start_hosts(9, 3);
+  for (SimulatedNode* host : cluster->list_nodes(NodeType::kHost)) {
+    if (host->rack != mirror->rack && host->rack != owner->rack) {
+      cluster->crash_node(*host, CrashMode::kPowerLoss);
+    }
+  }
+  cluster->set_paused(*mirror, true);
+  EXPECT_LT(measure_write() / 1ms, 200);
 }
 
 TEST_F(HeartbeatTest, OnlyOtherHostIsSealedOnceAndUsedAgainAfterItsPause) {

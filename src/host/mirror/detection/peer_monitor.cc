@@ -120,11 +120,11 @@ Future<> PeerMonitor::wait_until_silent(Peer& peer, std::uint32_t shard_key, Dur
 }
 
 Future<> PeerMonitor::send_heartbeat(Peer& peer) {
-  const TimePoint send_time = loop_.get_time();
+  const PeerState::RoundTrip start = peer.state.start_round_trip(loop_.get_time());
   const bool is_answered =
       co_await exchange_heartbeat(context_, context_.rpc_client, peer, kHeartbeatOptions, 0);
   if (is_answered) {
-    peer.state.record_round_trip(send_time, loop_.get_time());
+    peer.state.record_round_trip(start, loop_.get_time());
   }
 }
 
@@ -157,7 +157,7 @@ Future<> PeerMonitor::check_silence(Peer& peer, std::uint32_t shard_key) {
   }
   const TimePoint response_time = peer.state.get_response_time();
   const bool can_hear = co_await can_hear_others(
-      std::move(others), peer.state.get_silence_timeout(loop_.get_time()) * 2 / 5);
+      std::move(others), peer.state.get_confirmation_timeout(loop_.get_time()));
   if (!can_hear) {
     COUNT_PROBE("mirror.silence_not_confirmed");
   } else if (peer.state.get_response_time() == response_time) {
@@ -166,7 +166,7 @@ Future<> PeerMonitor::check_silence(Peer& peer, std::uint32_t shard_key) {
 }
 
 // If most partners are silent too, a manager's timely answer shows that they have failed, and that
-// this shard is not short of its link or CPU. One that hears no partner has no replacement anyway.
+// this shard is not short of its link or CPU.
 Future<bool> PeerMonitor::can_hear_others(std::vector<Peer*> others, Duration timeout) {
   const CallOptions options{.timeout = timeout};
   AnswerCounter partners;
@@ -175,8 +175,8 @@ Future<bool> PeerMonitor::can_hear_others(std::vector<Peer*> others, Duration ti
   }
   const std::size_t majority_count = others.size() / 2 + 1;
   const std::size_t heard_count = co_await partners.wait_for_answers(majority_count);
-  if (heard_count >= majority_count || (heard_count == 0 && !others.empty())) {
-    co_return heard_count > 0;
+  if (heard_count >= majority_count) {
+    co_return true;
   }
   COUNT_PROBE("mirror.manager_asked_about_silence");
   AnswerCounter managers;

@@ -11,8 +11,8 @@ using namespace std::chrono_literals;
 constexpr Duration kMaxObservationGap = kPeerPollInterval * 5 / 4;
 // Above a scheduling delay of 100 ms. The next poll and a seal follow within 200 ms.
 constexpr Duration kMinSilenceTimeout = 130ms;
-// A lost segment is sent again after a round trip, and the next one may exceed the peak.
-constexpr int kRoundTripFactor = 3;
+// A lost segment is sent again after a round trip.
+constexpr int kRoundTripFactor = 2;
 constexpr Duration kMaxRoundTripAllowance = 1s;
 constexpr int kSchedulingDelayFactor = 3;
 constexpr Duration kMaxSchedulingAllowance = 3500ms;
@@ -28,11 +28,12 @@ void ObservedDuration::record_observation(TimePoint start_time, TimePoint now) {
   observation_time_ = now;
 }
 
-void PeerState::record_round_trip(TimePoint send_time, TimePoint now) {
+void PeerState::record_round_trip(const RoundTrip& start, TimePoint now) {
   record_response(now);
   // A request that waited during a failure does not measure the path.
-  if (send_time >= recovery_time_) {
-    round_trip_.record_sample(now - send_time, now);
+  if (start.send_time >= recovery_time_) {
+    round_trip_.record_sample(now - start.send_time, now);
+    repeated_round_trip_.record_sample(std::min(now - start.send_time, start.earlier_peak), now);
   }
 }
 
@@ -63,9 +64,22 @@ void PeerState::record_heartbeat(const proto::HeartbeatResponse& heartbeat, Time
 }
 
 Duration PeerState::get_silence_timeout(TimePoint now) const {
-  return std::max({kMinSilenceTimeout,
-                   std::min(kRoundTripFactor * round_trip_.get_peak(now), kMaxRoundTripAllowance),
-                   std::min(kSchedulingDelayFactor * scheduling_delay_, kMaxSchedulingAllowance)});
+  return std::max(
+      {kMinSilenceTimeout,
+       std::min(kRoundTripFactor * repeated_round_trip_.get_peak(now), kMaxRoundTripAllowance),
+       std::min(kSchedulingDelayFactor * scheduling_delay_, kMaxSchedulingAllowance)});
+}
+
+// It grows with the silence, so that busy partners and managers only delay the verdict.
+Duration PeerState::get_confirmation_timeout(TimePoint now) const {
+  return std::max({get_silence() / 2, get_silence_timeout(now) * 2 / 5,
+                   std::min(repeated_round_trip_.get_peak(now), kMaxRoundTripAllowance) * 5 / 4});
+}
+
+bool PeerState::is_overdue(TimePoint now) const {
+  return get_silence() > Duration() &&
+         get_silence() + get_confirmation_timeout(now) + kPeerPollInterval >=
+             get_silence_timeout(now);
 }
 
 bool PeerState::is_silent(TimePoint now) const {

@@ -32,6 +32,11 @@ class ObservedDuration {
 
 class PeerState {
  public:
+  struct RoundTrip {
+    TimePoint send_time;
+    Duration earlier_peak{};
+  };
+
   // Any response of the peer, on any connection, ends its silence.
   void record_response(TimePoint now) {
     if (is_silence_confirmed_) {
@@ -41,8 +46,9 @@ class PeerState {
     silence_.reset_duration(now);
     response_time_ = now;
   }
-  // The response to a request that waits for no device: a renewal or a heartbeat.
-  void record_round_trip(TimePoint send_time, TimePoint now);
+  // These two are for a request that waits for no device: a renewal or a heartbeat.
+  RoundTrip start_round_trip(TimePoint now) const { return {now, round_trip_.get_peak(now)}; }
+  void record_round_trip(const RoundTrip& start, TimePoint now);
   void record_acknowledgement(TimePoint send_time, TimePoint now) {
     record_response(now);
     end_device_stall(now);
@@ -64,7 +70,10 @@ class PeerState {
   bool is_silence_confirmed() const { return is_silence_confirmed_; }
   // The longest silence that the recent round trips and the peer's wait for its CPU can explain.
   Duration get_silence_timeout(TimePoint now) const;
-  bool is_overdue(TimePoint now) const { return 2 * get_silence() >= get_silence_timeout(now); }
+  // The time in which others must answer to confirm the silence.
+  Duration get_confirmation_timeout(TimePoint now) const;
+  // True if a confirmation must begin now to end before the silence's timeout.
+  bool is_overdue(TimePoint now) const;
   bool is_silent(TimePoint now) const;
   // For how long heartbeats have shown pending records and no completion.
   Duration get_device_stall() const { return device_stall_.get_duration(); }
@@ -125,6 +134,8 @@ class PeerState {
   TimePoint recovery_time_ = TimePoint::min();  // The end of the latest confirmed silence.
   TimePoint acknowledgement_time_ = TimePoint::min();
   RecentPeak round_trip_{std::chrono::seconds(1)};
+  // The round trips that a later request has met again, so that a single delay is none of them.
+  RecentPeak repeated_round_trip_{std::chrono::seconds(1)};
   RecentPeak device_latency_{std::chrono::seconds(5)};
   RecentPeak acknowledgement_gap_{std::chrono::seconds(5)};
   ObservedDuration device_stall_;

@@ -49,14 +49,17 @@ TEST_F(PeerStateTest, UnconfirmedSilenceIsAFailureOnlyAfterThreeSeconds) {
   EXPECT_TRUE(state_.is_silent(now_));
 }
 
-TEST_F(PeerStateTest, RoundTripExtendsTheTimeoutUnlessItSpansAFailure) {
-  const TimePoint send_time = now_;
-  wait_for_response(200ms);
-  state_.confirm_silence();
-  state_.record_round_trip(send_time, now_);
-  EXPECT_EQ(state_.get_silence_timeout(now_), 130ms);
-  state_.record_round_trip(now_, now_ + 200ms);
-  EXPECT_EQ(state_.get_silence_timeout(now_ + 200ms), 600ms);
+TEST_F(PeerStateTest, OnlyARepeatedRoundTripOutsideAFailureExtendsTheTimeout) {
+  for (const auto& [is_failure, expected_timeout] :
+       {std::pair{true, 130ms}, {true, 130ms}, {false, 130ms}, {false, 400ms}}) {
+    const PeerState::RoundTrip round_trip = state_.start_round_trip(now_);
+    wait_for_response(200ms);
+    if (is_failure) {
+      state_.confirm_silence();
+    }
+    state_.record_round_trip(round_trip, now_);
+    EXPECT_EQ(state_.get_silence_timeout(now_), expected_timeout);
+  }
   EXPECT_EQ(state_.get_silence_timeout(now_ + 3s), 130ms);
 }
 
