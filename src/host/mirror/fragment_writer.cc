@@ -299,11 +299,17 @@ Duration FragmentWriter::compute_device_timeout(std::size_t copy_index, TimePoin
                          2 * other.get_device_stall() >= peer.get_device_stall();
   const Duration queue_timeout =
       std::min(kStallLatencyFactor * peer.get_peak_device_latency(now), kMaxDeviceQueueTimeout);
+  // An earlier delay of the other device counts only while that device or this one is slow too.
+  Duration other_latency = other.get_peak_device_latency(now);
+  if (const std::optional<TimePoint>& time = pending_.front().appends[1 - copy_index].sync_time) {
+    other_latency =
+        std::min(other_latency, std::max(*time - pending_.front().send_time,
+                                         kStallLatencyFactor * peer.get_peak_device_latency(now)));
+  }
   const bool has_queue = now < peer.get_backlog_time() + kBacklogMemory + queue_timeout;
-  return std::max(
-      {peer.get_silence_timeout(now), has_queue ? queue_timeout : Duration(),
-       std::min(kStallLatencyFactor * other.get_peak_device_latency(now), kMaxSlowDeviceTimeout),
-       is_shared ? get_unexplained_stall_timeout() : Duration()});
+  return std::max({peer.get_silence_timeout(now), has_queue ? queue_timeout : Duration(),
+                   std::min(kStallLatencyFactor * other_latency, kMaxSlowDeviceTimeout),
+                   is_shared ? get_unexplained_stall_timeout() : Duration()});
 }
 
 Status FragmentWriter::get_progress_status(std::size_t copy_index, TimePoint now) const {

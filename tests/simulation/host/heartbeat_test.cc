@@ -201,6 +201,11 @@ TEST_F(HeartbeatTest, SlowLinkToTheOnlyOtherHostIsReportedWithBothHosts) {
 
 TEST_F(HeartbeatTest, HungDeviceThatAnswersHeartbeatsStallsAWriteForLessThan200Ms) {
   start_hosts(3, 3);
+  // An earlier delay of the other copy's device does not excuse it.
+  set_device_latency(*owner, 100ms);
+  ASSERT_GE(measure_write(), 100ms);
+  owner->devices.front()->get_options() = {};
+  write_serially(500ms);
   set_device_latency(*mirror, 1h);
   EXPECT_LT(measure_write() / 1ms, 200);
   EXPECT_GT(count_events("mirror.stalled_device_detected"), 0U);
