@@ -195,6 +195,7 @@ Future<> FragmentWriter::renew_lease_periodically(std::size_t copy_index) {
     const TimePoint send_time = loop_.get_time();
     const CallOptions options{.timeout =
                                   peer_state.get_silence_timeout(send_time) + kUsableLeasePeriod};
+    const PeerState::RoundTrip round_trip = peer_state.start_round_trip(send_time);
     auto call = client_.call<proto::RenewLeaseResponse>(copy.host(), request, options);
     if (!call.is_ready()) {
       Future<> timer = loop_.sleep_for(kLateRenewalDelay);
@@ -213,7 +214,7 @@ Future<> FragmentWriter::renew_lease_periodically(std::size_t copy_index) {
     }
     if (response.is_ok()) {
       const TimePoint now = loop_.get_time();
-      peer_state.record_round_trip(send_time, now);
+      peer_state.record_round_trip(round_trip, now);
       peer_state.record_load(response->body.load(), now);
       state.lease_expiry = send_time + kUsableLeasePeriod;
       state.budget_bytes = response->body.dirty_budget_bytes();
@@ -298,11 +299,17 @@ Duration FragmentWriter::compute_device_timeout(std::size_t copy_index, TimePoin
                          2 * other.get_device_stall() >= peer.get_device_stall();
   const Duration queue_timeout =
       std::min(kStallLatencyFactor * peer.get_peak_device_latency(now), kMaxDeviceQueueTimeout);
+  // An earlier delay of the other device counts only while that device or this one is slow too.
+  Duration other_latency = other.get_peak_device_latency(now);
+  if (const std::optional<TimePoint>& time = pending_.front().appends[1 - copy_index].sync_time) {
+    other_latency =
+        std::min(other_latency, std::max(*time - pending_.front().send_time,
+                                         kStallLatencyFactor * peer.get_peak_device_latency(now)));
+  }
   const bool has_queue = now < peer.get_backlog_time() + kBacklogMemory + queue_timeout;
-  return std::max(
-      {peer.get_silence_timeout(now), has_queue ? queue_timeout : Duration(),
-       std::min(kStallLatencyFactor * other.get_peak_device_latency(now), kMaxSlowDeviceTimeout),
-       is_shared ? get_unexplained_stall_timeout() : Duration()});
+  return std::max({peer.get_silence_timeout(now), has_queue ? queue_timeout : Duration(),
+                   std::min(kStallLatencyFactor * other_latency, kMaxSlowDeviceTimeout),
+                   is_shared ? get_unexplained_stall_timeout() : Duration()});
 }
 
 Status FragmentWriter::get_progress_status(std::size_t copy_index, TimePoint now) const {
