@@ -43,6 +43,8 @@ BINARY = Path(os.environ.get("TWINBLK", "build/release/twinblk")).resolve()
 # In the order of kFullHostVolumeClasses, in which `twinblk bench --uri` assigns the offered rates.
 FULL_HOST_PAID_IOPS = ([20_000, 8000, 5000, 4000, 3000] + [2000] * 2 + [1500] * 2 + [1000] * 5
                        + [500] * 16)
+# One more volume writes 4 KiB at a tenth of this paid rate, which is within its share.
+QUIET_PAID_IOPS = 2000
 MAX_SHARE_SPREAD = 0.2
 MIN_UNTHROTTLED_SHARE = 0.9
 CONTROL_ADDRESS = "10.77.0.1"
@@ -201,24 +203,32 @@ class Cluster:
             time.sleep(0.5)
 
     def attach_volumes(self, host: Node) -> list[str]:
-        """Returns the NBD URIs, in the order of FULL_HOST_PAID_IOPS."""
+        """Returns the NBD URIs in the order of FULL_HOST_PAID_IOPS, and then the quiet volume's."""
         uris = []
-        for index, paid_iops in enumerate(FULL_HOST_PAID_IOPS):
+        for index, paid_iops in enumerate([*FULL_HOST_PAID_IOPS, QUIET_PAID_IOPS]):
             name = f"{host.name}-{index:02}"
             self.call_manager("volume", "create", name, "--size", "50GiB", "--iops",
                               math.ceil(paid_iops * self.options.rate_scale))
             uris.append(self.call_manager("volume", "attach", name, "--host", host.name)["nbd_uri"])
         return uris
 
-    def start_load(self, host_index: int, uris: list[str]) -> subprocess.Popen[Any]:
-        options = self.options
-        with (self.directory / f"bench{host_index}.json").open("w") as report:
+    def start_generator(self, name: str, *arguments: object) -> subprocess.Popen[Any]:
+        with (self.directory / f"bench-{name}.json").open("w") as report:
             return self.start_process(
-                BINARY, "bench", "--json", "--uri", *uris, "--no-prefill", "--threads", 1,
-                "--seed", host_index + 1, "--rate-scale", options.rate_scale, "--working-set",
-                f"{options.working_set_mib}MiB", "--warm-up", options.warm_up_seconds,
-                "--duration", options.duration_seconds, *options.bench_options.split(),
+                BINARY, "bench", "--json", "--no-prefill", "--threads", 1, "--rate-scale",
+                self.options.rate_scale, "--warm-up", self.options.warm_up_seconds, "--duration",
+                self.options.duration_seconds, *arguments,
                 stdout=report, stderr=subprocess.PIPE, text=True)
+
+    def start_loads(self, host_uris: list[list[str]]) -> dict[str, subprocess.Popen[Any]]:
+        generators = {
+            host.name: self.start_generator(
+                host.name, "--uri", *uris[:-1], "--seed", index + 1,
+                "--working-set", f"{self.options.working_set_mib}MiB")
+            for index, (host, uris) in enumerate(zip(self.hosts, host_uris))}
+        return generators | {"quiet": self.start_generator(
+            "quiet", "--uri", *(uris[-1] for uris in host_uris), "--profile", "simple",
+            "--rate", QUIET_PAID_IOPS // 10, "--working-set", "16MiB")}
 
     def read_logs(self) -> dict[str, str]:
         return {node.name: (self.directory / f"{node.name}.log").read_text(errors="replace")
@@ -239,7 +249,7 @@ def measure_load(cluster: Cluster) -> Json:
     if options.link_mbit > 0:
         cluster.limit_links()
     earlier_logs = cluster.read_logs()
-    generators = [cluster.start_load(index, uris) for index, uris in enumerate(host_uris)]
+    generators = cluster.start_loads(host_uris)
     time.sleep(options.warm_up_seconds)
     first_sent_bytes = cluster.read_sent_bytes()
     time.sleep(options.duration_seconds)
@@ -250,17 +260,19 @@ def measure_load(cluster: Cluster) -> Json:
     # The backlog and the verification of all blocks finish sooner without the limits.
     if options.link_mbit > 0:
         cluster.unlimit_links()
-    groups = []
-    for index, generator in enumerate(generators):
+    groups = {}
+    for name, generator in generators.items():
         errors = generator.communicate()[1]
         if generator.returncode != 0:
-            raise RuntimeError(
-                f"the load of host{index} had exit_code={generator.returncode}: {errors}")
-        report = json.loads((cluster.directory / f"bench{index}.json").read_text())
-        groups.append(report["groups"][0])
+            raise RuntimeError(f"load={name} had exit_code={generator.returncode}: {errors}")
+        report = json.loads((cluster.directory / f"bench-{name}.json").read_text())
+        groups[name] = report["groups"][0]
+    quiet_latency = groups.pop("quiet")["write_4k"]
     return ({"link_mbit": options.link_mbit, "sent_mbit": sent_mbit,
+             "quiet_write_ms": {name: round(quiet_latency[f"{name}_us"] / 1000)
+                                for name in ("p50", "p99", "max")},
              "named_links": LINK_WARNING_PATTERN.findall("\n".join(warnings))}
-            | summarize_run(groups, log_text, options.rate_scale))
+            | summarize_run(list(groups.values()), log_text, options.rate_scale))
 
 
 def compute_served_share(volume: Json, paid_iops: float) -> float:
@@ -309,7 +321,6 @@ def parse_arguments() -> argparse.Namespace:
         ("storage-link-factor", 1.0, "A storage node's link rate divided by a host's"),
         ("queue-ms", 100, "The time that a full queue of a link takes to drain"),
         ("slow-storage-mbit", 0, "If not 0, the link rate of the first storage node"),
-        ("bench-options", "", "Further options of `twinblk bench`"),
         ("rate-scale", 0.1, "Multiplies the paid and the offered rates; at most 1"),
         ("cache-mib", 256, "Of each host"),
         ("working-set-mib", 384, "Of each host"),
