@@ -33,6 +33,15 @@ collection and read misses through `CongestionTable`; only the guests' writes ne
 switch. Keeping that queue short does. So only the back threads' data waits, in one queue, until
 the host has less than 15 ms of data in the network. No DSCP mark is set.
 
+**A delay must prove that it is a queue.** Otherwise the window and the rates shrink without end.
+`BaseDelay` discounts a delay that outlasts a reduction. That was enough for a constant delay, but
+with jitter of 1 to 40 ms a writer kept 0.76 of its rate, and with 10 to 100 ms 0.25 (0.99 and 0.96
+without the scheduler). So a host with held data also assumes that the delay is foreign, and takes
+that back if more data only lengthens it. The figures are then 0.99 and 0.97. The trials raise a
+quiet volume's longest write on a full link from 25 to 47 ms. Judging a trial by the measured rate
+failed, because that lags behind the delay. Starting one only above the target failed too: jitter
+with a mean at the target neither grows nor shrinks the window.
+
 **The busier direction is the cause.** Every measured delay is a round trip. The rule assumes that
 both directions have the same rate.
 
@@ -65,7 +74,7 @@ load, no controller became active.
 
 ### What each part gains
 
-`LinkRateTest`, the mean of eight seeds, with one part disabled. A link of 30 MB/s is offered twice
+`LinkRateTest`, the mean of eight seeds, with one part disabled, before the trials existed. A link of 30 MB/s is offered twice
 its rate, and then halves.
 
 | Figure | Target | All | None | No window | No `LinkShare` |
@@ -80,6 +89,8 @@ its rate, and then halves.
 - Without the share of re-mirroring, the last row is 0.37.
 - Without the rule for a foreign delay, 25 ms more latency left the volumes 0.23 of their rates,
   instead of 1.00.
+- Without the price of ingress, readers got 0.29 of each other's shares, instead of 0.99, and a
+  writer beside them 0.50 of its rate, instead of 1.00.
 - With the highest peer's delay in place of the median, one slow storage link lowered the
   reservations with 2 of 8 seeds, to as little as 0.16.
 

@@ -102,7 +102,7 @@ void LinkController::finish_interval(const LinkSample& sample, const LinkTraffic
   record_traffic(traffic, to_seconds(interval));
   window_.record_sample(sample, interval, now);
   const Duration delay = window_.get_queue_delay();
-  if (delay < LinkWindow::kTargetDelay || interval == kMaxInterval) {
+  if (delay < kTargetLinkDelay || interval == kMaxInterval) {
     short_delay_time_ = now;
   }
   if (is_active_) {
@@ -110,9 +110,8 @@ void LinkController::finish_interval(const LinkSample& sample, const LinkTraffic
         static_cast<double>(sample.pending_bytes) > 2 * window_.get_window_bytes();
     change_rates(compute_change(sample, to_seconds(interval)), is_urgent, traffic);
     is_active_ = now - saturation_time_ < kActiveDuration;
-  } else if (now - short_delay_time_ >= (delay >= 2 * LinkWindow::kTargetDelay
-                                             ? kFastActivationDuration
-                                             : kActivationDuration)) {
+  } else if (now - short_delay_time_ >=
+             (delay >= 2 * kTargetLinkDelay ? kFastActivationDuration : kActivationDuration)) {
     activate();
     backlog_seconds_ = compute_backlog_seconds(sample);
   }

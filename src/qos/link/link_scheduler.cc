@@ -53,7 +53,7 @@ LinkScheduler::Grant LinkScheduler::record_measurement(const Measurement& measur
   const DirectionState& egress = get_state(LinkDirection::kEgress);
   replace_backlog(recorded_backlog, measurement.backlog);
   const Duration base_delay = egress.controller.get_window().get_base_delay();
-  Grant grant{.max_pending_age = std::min(2 * egress.median_delay + LinkWindow::kTargetDelay,
+  Grant grant{.max_pending_age = std::min(2 * egress.median_delay + kTargetLinkDelay,
                                           base_delay + kMaxPendingAge)};
   if (egress.controller.is_active()) {
     const auto [pending_bytes, held_bytes] = measurement.backlog;

@@ -216,6 +216,16 @@ TEST_F(LinkRateTest, SlowLinkOfOneStorageNodeLowersNoReservation) {
   expect_condition("is_link_not_named", !has_link_warning());
 }
 
+TEST_F(LinkRateTest, JitterIsNotTakenForAQueue) {
+  start_cluster();
+  add_volume(1500);
+  offer_paid_rates();
+  volumes[0]->load.queue_depth = 512;
+  scenario->run_for(1s);
+  get_fabric().get_options().max_latency = 40ms;
+  expect_at_least("paid_share", compute_goodput(volumes, scenario->run_for(6s)) / 1500, 0.95);
+}
+
 // The delay appears after the connections have measured their round trips.
 TEST_F(LinkRateTest, LongerRouteIsNotTakenForAQueue) {
   start_cluster();
