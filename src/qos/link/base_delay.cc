@@ -9,10 +9,11 @@ using namespace std::chrono_literals;
 
 constexpr double kMemorySeconds = 0.1;
 constexpr double kDecaySeconds = 2;
-constexpr Duration kLifetime = 1min;
+constexpr Duration kLifetime = 30s;
 constexpr Duration kMinObservation = 100ms;
-// The delay has outlasted a reduction to the first fraction if it has stayed above the second.
+// The delay has outlasted a reduction to the first two fractions if it has stayed above the third.
 constexpr double kLowPendingFraction = 0.6;
+constexpr double kLowRateFraction = 0.65;
 constexpr double kHighDelayFraction = 0.7;
 // A queue drains if its bytes fall to this fraction within an observation.
 constexpr double kDrainingFraction = 0.8;
@@ -20,9 +21,11 @@ constexpr Duration kMinTrialDelay = kTargetLinkDelay * 2 / 3;
 // A trial has failed if it makes a queue and the rate has grown by less than this factor.
 constexpr double kMinTrialGain = 1.4;
 constexpr Duration kTrialDuration = 200ms;
+// For a host that sends too little to raise either the rate or the delay.
+constexpr Duration kMaxTrialExtension = 500ms;
 // Each failed trial has lengthened a real queue for that long.
-constexpr Duration kMinTrialInterval = 1s;
-constexpr Duration kMaxTrialInterval = 8s;
+constexpr Duration kMinTrialInterval = 2s;
+constexpr Duration kMaxTrialInterval = 16s;
 
 }  // namespace
 
@@ -31,8 +34,11 @@ void BaseDelay::record_sample(const LinkSample& sample, Duration interval, TimeP
   mean_delay_ += to_duration(weight * to_seconds(sample.delay - mean_delay_));
   mean_pending_bytes_ =
       std::lerp(mean_pending_bytes_, static_cast<double>(sample.pending_bytes), weight);
+  mean_delivery_rate_ =
+      std::lerp(mean_delivery_rate_,
+                static_cast<double>(sample.delivered_bytes) / to_seconds(interval), weight);
 
-  if (now >= expiry_) {
+  if (now >= expiry_ && !trial_) {
     base_delay_ = {};
   } else if (mean_delay_ < base_delay_ && sample.pending_bytes > 0) {
     base_delay_ -= to_duration(std::min(to_seconds(interval) / kDecaySeconds, 1.0) *
@@ -47,32 +53,39 @@ void BaseDelay::record_sample(const LinkSample& sample, Duration interval, TimeP
   if (is_foreign) {
     COUNT_PROBE("qos.link_delay_is_foreign");
     trial_.reset();
+    expiry_ = now + kLifetime;
   } else if (is_trial_due && !trial_) {
-    trial_ = {compute_bytes_per_second(), now + kTrialDuration + 2 * mean_delay_};
+    trial_ = {compute_pending_rate(), mean_delivery_rate_, base_delay_,
+              now + kTrialDuration + 2 * mean_delay_};
   } else {
     return;
   }
   base_delay_ = mean_delay_;
-  expiry_ = now + kLifetime;
 }
 
-// By Little's law. Unlike a measured rate, it lags no more than the delay does.
-double BaseDelay::compute_bytes_per_second() const {
-  return mean_pending_bytes_ / to_seconds(mean_delay_ + 1ms);
+// By Little's law. Unlike the delivered rate, it lags no more than the delay does.
+double BaseDelay::compute_pending_rate() const {
+  return mean_pending_bytes_ /
+         to_seconds(std::min(mean_delay_, base_delay_ + kMaxPendingAge) + 1ms);
 }
 
-// A trial stays open while the host sends too little to raise either the rate or the delay.
+// Both rates are noisy, and a wrong confirmation leaves a long queue.
 void BaseDelay::evaluate_trial(TimePoint now) {
-  if (compute_bytes_per_second() > kMinTrialGain * trial_->bytes_per_second) {
+  const bool has_rate_grown = compute_pending_rate() > kMinTrialGain * trial_->pending_rate;
+  if (has_rate_grown && mean_delivery_rate_ > kMinTrialGain * trial_->delivery_rate) {
     COUNT_PROBE("qos.link_delay_trial_confirmed");
-    trial_.reset();
     trial_interval_ = {};
-  } else if (mean_delay_ > base_delay_ + kMinTrialDelay) {
-    trial_.reset();
-    base_delay_ = {};
+    expiry_ = now + kLifetime;
+  } else if (!has_rate_grown && mean_delay_ > base_delay_ + kMinTrialDelay) {
+    base_delay_ = trial_->base_delay / 2;  // There is a queue, so that estimate may be wrong too.
     trial_interval_ = std::clamp(2 * trial_interval_, kMinTrialInterval, kMaxTrialInterval);
     next_trial_time_ = now + trial_interval_;
+  } else if (now >= trial_->end_time + kMaxTrialExtension) {
+    base_delay_ = trial_->base_delay;
+  } else {
+    return;
   }
+  trial_.reset();
 }
 
 bool BaseDelay::has_outlasted_reduction(TimePoint now) {
@@ -80,10 +93,14 @@ bool BaseDelay::has_outlasted_reduction(TimePoint now) {
       mean_delay_ < kHighDelayFraction * peak_delay_) {
     peak_delay_ = {};
     peak_pending_bytes_ = 0;
+    peak_delivery_rate_ = 0;
   }
   peak_delay_ = std::max(peak_delay_, mean_delay_);
   peak_pending_bytes_ = std::max(peak_pending_bytes_, mean_pending_bytes_);
-  if (mean_pending_bytes_ >= kLowPendingFraction * peak_pending_bytes_) {
+  peak_delivery_rate_ = std::max(peak_delivery_rate_, mean_delivery_rate_);
+  // A link delivers at its full rate while its queue drains.
+  if (mean_pending_bytes_ >= kLowPendingFraction * peak_pending_bytes_ ||
+      mean_delivery_rate_ >= kLowRateFraction * peak_delivery_rate_) {
     high_pending_time_ = now;
   }
   // A delay shows a queue only after the data has passed it.

@@ -20,8 +20,6 @@ constexpr Duration kPriceLifetime = 5s;
 constexpr double kBurstSeconds = 0.004;
 // The next round of destage would otherwise fill the queue before a price takes effect.
 constexpr Duration kBurstLifetime = 1min;
-// Connections that wait for a retransmission timeout must not occupy the window for that long.
-constexpr Duration kMaxPendingAge = 60ms;
 constexpr Duration kMaxRepairDebt = 1s;
 
 }  // namespace

@@ -13,7 +13,7 @@ constexpr LinkDirection kEgress = LinkDirection::kEgress;
 constexpr LinkDirection kIngress = LinkDirection::kIngress;
 constexpr Duration kSampleInterval = 5ms;
 constexpr std::uint64_t kBytesPerSample = 500'000;  // 100 MB/s.
-constexpr std::uint64_t kTargetWindowBytes = 1'500'000;
+constexpr std::uint64_t kHeldBytes = 20 * kMiB;
 
 class LinkSchedulerTest : public testing::Test {
  protected:
@@ -27,7 +27,7 @@ class LinkSchedulerTest : public testing::Test {
       for (const Duration delay : delays) {
         part.delays.push_back({kPeerNames[part.delays.size()], delay});
       }
-      part.delivered_bytes = direction == busy_direction ? kBytesPerSample : kBytesPerSample / 4;
+      part.delivered_bytes = direction == busy_direction ? sample_bytes : sample_bytes / 4;
       part.traffic.add_request(10, {.neutral_price = 1, .is_paced = true});
     }
     for (const TimePoint end_time = now + duration; now < end_time; now += kSampleInterval) {
@@ -35,10 +35,19 @@ class LinkSchedulerTest : public testing::Test {
     }
   }
 
-  void overload_link() {
-    report_for(3s, {20ms, 20ms, 20ms, 20ms}, {kTargetWindowBytes, 20 * kMiB});
+  // The link delivers what the grants release, at its rate and in order.
+  void overload_link(Duration duration = 5s) {
+    for (const TimePoint end_time = now + duration; now < end_time;) {
+      const Duration delay = kSampleInterval * pending_bytes / kBytesPerSample;
+      report_for(kSampleInterval, {delay, delay, delay, 0ms},
+                 {pending_bytes, scheduler.has_window() ? kHeldBytes : 0});
+      pending_bytes += scheduler.has_window() ? grant.bulk_bytes : kBytesPerSample;
+      pending_bytes -= std::min(pending_bytes, kBytesPerSample);
+    }
   }
 
+  std::uint64_t sample_bytes = kBytesPerSample;
+  std::uint64_t pending_bytes = 4'000'000;
   LinkDirection busy_direction = kEgress;
   LinkScheduler scheduler;
   LinkScheduler::Backlog recorded_backlog;
@@ -65,7 +74,7 @@ TEST_F(LinkSchedulerTest, ShortBurstSetsNoPrice) {
 }
 
 TEST_F(LinkSchedulerTest, LastingBacklogRemovesSpareSharesBeforeReservations) {
-  report_for(800ms, {20ms, 20ms, 20ms, 0ms}, {kTargetWindowBytes, 20 * kMiB});
+  overload_link(800ms);
   EXPECT_GE(scheduler.get_congestion(kEgress, now).price, 50);
   EXPECT_EQ(scheduler.get_congestion(kEgress, now).reservation_divisor, 1);
 
@@ -88,11 +97,10 @@ TEST_F(LinkSchedulerTest, OnlyTheBusierDirectionGetsAPrice) {
   EXPECT_EQ(scheduler.get_congestion(kEgress, now).price, 0);
 }
 
-TEST_F(LinkSchedulerTest, GrantIsTheFreePartOfTheWindow) {
+TEST_F(LinkSchedulerTest, GrantsKeepTheQueueNearItsTarget) {
   overload_link();
-  report_for(kSampleInterval, {20ms, 20ms}, {kTargetWindowBytes / 3, 20 * kMiB});
-  EXPECT_NEAR(static_cast<double>(grant.bulk_bytes), 1e6, 5e4);
-  report_for(kSampleInterval, {20ms, 20ms}, {2 * kTargetWindowBytes, 20 * kMiB});
+  EXPECT_NEAR(static_cast<double>(pending_bytes), 1.5e6, 0.3e6);
+  report_for(kSampleInterval, {15ms, 15ms}, {2 * pending_bytes, kHeldBytes});
   EXPECT_EQ(grant.bulk_bytes, 0);
 }
 
@@ -121,8 +129,11 @@ TEST_F(LinkSchedulerTest, PriceExpiresWithoutMeasurements) {
 TEST_F(LinkSchedulerTest, DelayThatOutlastsTheHostsOwnDataIsNoQueue) {
   report_for(300ms, {40ms, 40ms}, {4 * kMiB, 0});
   EXPECT_EQ(scheduler.get_statuses(now)[to_integer(kEgress)].queue_delay, 40ms);
-  report_for(300ms, {40ms, 40ms}, {kMiB, 0});
-  EXPECT_EQ(scheduler.get_statuses(now)[to_integer(kEgress)].queue_delay, 0ms);
+  report_for(500ms, {40ms, 40ms}, {kMiB, 0});
+  EXPECT_EQ(scheduler.get_statuses(now)[to_integer(kEgress)].queue_delay, 40ms);
+  sample_bytes /= 4;
+  report_for(500ms, {40ms, 40ms}, {kMiB, 0});
+  EXPECT_LT(scheduler.get_statuses(now)[to_integer(kEgress)].queue_delay, 1ms);
 }
 
 }  // namespace

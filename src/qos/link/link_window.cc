@@ -11,6 +11,8 @@ constexpr double kMemorySeconds = 0.2;
 // An interval without a queue counts only if it shows a link that is faster by this factor.
 constexpr double kFasterRateFactor = 2;
 constexpr Duration kRateLifetime = 15s;
+// Data also waits for the next sample, so the window holds more than the target delay.
+constexpr Duration kMaxWindowDuration = 35ms;
 // A full window that makes no queue grows by this fraction of itself each second.
 constexpr double kGrowthRate = 8;
 
@@ -45,6 +47,12 @@ void LinkWindow::record_sample(const LinkSample& sample, Duration interval, Time
     window_bytes_ = std::lerp(window_bytes_, compute_target_bytes(), weight);
   } else if (sample.held_bytes > 0) {
     window_bytes_ *= 1 + kGrowthRate * seconds * (1 - relative_delay);
+    // The delay lags, so the window would grow far beyond a link that already has some queue.
+    if (delay_ > kTargetLinkDelay / 3 || get_base_delay() > Duration::zero()) {
+      const double max_seconds = to_seconds(kMaxWindowDuration + get_base_delay());
+      window_bytes_ =
+          std::min(window_bytes_, std::max(get_bytes_per_second() * max_seconds, kMinWindowBytes));
+    }
   }
 }
 
