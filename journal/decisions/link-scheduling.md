@@ -38,9 +38,15 @@ the host has less than 15 ms of data in the network. No DSCP mark is set.
 with jitter of 1 to 40 ms a writer kept 0.76 of its rate, and with 10 to 100 ms 0.25 (0.99 and 0.96
 without the scheduler). So a host with held data also assumes that the delay is foreign, and takes
 that back if more data only lengthens it. The figures are then 0.99 and 0.97. The trials raise a
-quiet volume's longest write on a full link from 25 to 47 ms. Judging a trial by the measured rate
-failed, because that lags behind the delay. Starting one only above the target failed too: jitter
-with a mean at the target neither grows nor shrinks the window.
+quiet volume's longest write on a full link from 25 to 42 ms.
+
+- Starting a trial only above the target failed: jitter with a mean at the target neither grows nor
+  shrinks the window.
+- Judging it by the delivered rate alone rejected true ones, because that rate lags. Judging it by
+  pending bytes over delay alone confirmed false ones with 2 of 32 seeds, which left a queue of
+  700 ms: bytes count only up to an age that the trial itself raises. It now needs both.
+- Without a bound on the window's growth, a trial on real processes reached 235 ms of delay, and the
+  run had 25 seals.
 
 **The busier direction is the cause.** Every measured delay is a round trip. The rule assumes that
 both directions have the same rate.
@@ -123,6 +129,7 @@ line, which nobody writes while the link has no queue, and a thread takes the mu
 - **A queue of 5 ms that drops** is not divided fairly: 0.21 and 0.40 with 148 seals in 28 s, against
   0.13 and 0.60 with 344 before. The window's 15 ms do not fit, so connections wait 200 ms for
   retransmissions. A window that shrinks on loss needs samples more often than every 5 ms.
+- With jitter of up to 40 ms, 3 of 32 seeds lose up to 12% over 6 s before a trial succeeds.
 - The kernel at hand had no `fq_codel` or `fq`. There, a few heavy connections look like slow peers.
 - Records that other hosts mirror to a host are not limited by its ingress. Its price would have to
   travel in the lease renewals.
