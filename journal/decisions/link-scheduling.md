@@ -47,6 +47,8 @@ quiet volume's longest write on a full link from 25 to 42 ms.
   700 ms: bytes count only up to an age that the trial itself raises. It now needs both.
 - Without a bound on the window's growth, a trial on real processes reached 235 ms of delay, and the
   run had 25 seals.
+- A trial without a clear result was repeated at once, so trials took a fifth of the time on real
+  processes. An unchanged delivered rate now counts as a failure, which leaves 2%.
 
 **The busier direction is the cause.** Every measured delay is a round trip. The rule assumes that
 both directions have the same rate.
@@ -68,7 +70,12 @@ requests of up to 16, which alone gives a spread of about 0.15.
 | A window, with each step of the prices limited to 10% | 20 | 0.26; 0.46 | 0.65 | 93 to 95% | 4 |
 | A window, with a bounded and smoothed backlog | 20 | 0.32; 0.31 | 0.17 | 97 to 98% | 0 |
 | The same | 60 | 0.29; 0.28 | 0.09 | 97 to 98% | 1 |
-| **Chosen:** the same, with ingress and the dead band | 60 | 0.26; 0.26 | 0.07 | 94 to 96% | 3 |
+| The same, with ingress and the dead band | 60 | 0.26; 0.26 | 0.07 | 94 to 96% | 3 |
+| **Chosen:** the same, with trials | 60 | 0.26; 0.26 | 0.08 | 94 to 95% | 1 |
+| The same, with the new failure detection | 60 | 0.25; 0.26 | 0.12 | 93 to 96% | 0 |
+
+With three hosts at twice their links' rate and faster storage links, the shares were 0.54 to 0.55,
+the spread 0.07, the links 97% used, and nothing was sealed.
 
 Prices alone are fair, but destage comes in bursts at twice its rate. The delay swung between 0 and
 190 ms, and the divisor with it. When the link's rate halved in the simulator, the paid fraction
@@ -126,10 +133,15 @@ line, which nobody writes while the link has no queue, and a thread takes the mu
 
 ## What remains
 
-- **A queue of 5 ms that drops** is not divided fairly: 0.21 and 0.40 with 148 seals in 28 s, against
-  0.13 and 0.60 with 344 before. The window's 15 ms do not fit, so connections wait 200 ms for
+- **A queue of 5 ms that drops** is not divided fairly: 0.23 and 0.41, against 0.13 and 0.60
+  on 98acf307. The window's 15 ms do not fit, so connections wait 200 ms for
   retransmissions. A window that shrinks on loss needs samples more often than every 5 ms.
-- With jitter of up to 40 ms, 3 of 32 seeds lose up to 12% over 6 s before a trial succeeds.
+- **A quiet volume's writes exceed 100 ms on real processes.** At twice the links' rate the median
+  was 57 ms and the longest 156; at three times, on saturated cores, 73 and 438. A write and its
+  response cross two hosts' queues, and each holds about 30 ms, because the measured delay is a lower
+  bound. A window of at most 20 ms gave 49 and 128, but failed half of the seeds with jitter. Priority
+  marks for the host's own queue and the switches would remove the rest.
+- With jitter of up to 40 ms, about one seed in ten loses up to 16% over 6 s before a trial succeeds.
 - The kernel at hand had no `fq_codel` or `fq`. There, a few heavy connections look like slow peers.
 - Records that other hosts mirror to a host are not limited by its ingress. Its price would have to
   travel in the lease renewals.

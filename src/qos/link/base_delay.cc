@@ -20,6 +20,8 @@ constexpr double kDrainingFraction = 0.8;
 constexpr Duration kMinTrialDelay = kTargetLinkDelay * 2 / 3;
 // A trial has failed if it makes a queue and the rate has grown by less than this factor.
 constexpr double kMinTrialGain = 1.4;
+// It has also failed if the delivered rate ends within this fraction of the earlier one.
+constexpr double kRateTolerance = 0.2;
 constexpr Duration kTrialDuration = 200ms;
 // For a host that sends too little to raise either the rate or the delay.
 constexpr Duration kMaxTrialExtension = 500ms;
@@ -72,15 +74,19 @@ double BaseDelay::compute_pending_rate() const {
 // Both rates are noisy, and a wrong confirmation leaves a long queue.
 void BaseDelay::evaluate_trial(TimePoint now) {
   const bool has_rate_grown = compute_pending_rate() > kMinTrialGain * trial_->pending_rate;
+  const bool has_ended = now >= trial_->end_time + kMaxTrialExtension;
+  const bool is_delivery_unchanged = std::abs(mean_delivery_rate_ - trial_->delivery_rate) <
+                                     kRateTolerance * trial_->delivery_rate;
   if (has_rate_grown && mean_delivery_rate_ > kMinTrialGain * trial_->delivery_rate) {
     COUNT_PROBE("qos.link_delay_trial_confirmed");
     trial_interval_ = {};
     expiry_ = now + kLifetime;
-  } else if (!has_rate_grown && mean_delay_ > base_delay_ + kMinTrialDelay) {
+  } else if ((!has_rate_grown && mean_delay_ > base_delay_ + kMinTrialDelay) ||
+             (has_ended && is_delivery_unchanged)) {
     base_delay_ = trial_->base_delay / 2;  // There is a queue, so that estimate may be wrong too.
     trial_interval_ = std::clamp(2 * trial_interval_, kMinTrialInterval, kMaxTrialInterval);
     next_trial_time_ = now + trial_interval_;
-  } else if (now >= trial_->end_time + kMaxTrialExtension) {
+  } else if (has_ended) {
     base_delay_ = trial_->base_delay;
   } else {
     return;
