@@ -32,6 +32,7 @@
 #include "manager/status/busiest_volumes.h"
 #include "manager/status/cluster_status.h"
 #include "manager/status/manager_visibility.h"
+#include "manager/status/survey_plan.h"
 #include "manager/transfers/transfer_commands.h"
 #include "manager/upgrade/stop_check.h"
 #include "manager/upgrade/upgrade_commands.h"
@@ -104,6 +105,7 @@ class ActiveManager final : public Manager {
     control_service_.register_methods(*rpc_server_);
     restorer_.register_methods(*rpc_server_);
     register_visibility_method(context_, *rpc_server_);
+    register_summary_method(context_, *rpc_server_);
     register_key_state_method(context_, *rpc_server_);
     rpc_server_->report_certificate_lifetime(network);
     rpc_server_->start(std::move(listener));
@@ -327,7 +329,7 @@ class ActiveManager final : public Manager {
   }
   Future<Result<api::ClusterStatus>> get_status(api::GetStatusRequest /*request*/,
                                                 Duration timeout) override {
-    return limit_duration(context_.loop, timeout, collect_cluster_status(services_));
+    return limit_duration(context_.loop, timeout, collect_cluster_status(services_, host_volumes_));
   }
   Future<Result<api::BackupMetadataResponse>> back_up_metadata(
       api::BackupMetadataRequest /*request*/, Duration timeout) override {
@@ -394,6 +396,7 @@ class ActiveManager final : public Manager {
   std::optional<VolumeRoots> volume_roots_;
   AdminServices services_;
   bool has_stored_revocations_;
+  HostVolumeIndex host_volumes_{context_.cache};
   std::optional<RootMaintenance> root_maintenance_;
   Future<> reference_maintenance_;
   Converter converter_{services_};

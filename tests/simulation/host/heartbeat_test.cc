@@ -131,9 +131,24 @@ TEST_P(SilentMirrorTest, SchedulingDelaysBelow100MsSealNothing) {
   EXPECT_EQ(count_events("host.lease_taken_over"), 0U);
 }
 
-// It cannot tell the mirror's silence from a queue in its own link.
-TEST_P(SilentMirrorTest, OwnerThatHearsNoPartnerKeepsItsFragment) {
+TEST_P(SilentMirrorTest, SuddenDelayOfAllPartnersSealsNothing) {
   set_latency_of_other_hosts(200ms);
+  write_serially(10s);
+  EXPECT_EQ(count_seals(), 0U);
+}
+
+TEST_P(SilentMirrorTest, OneEarlierDelayDoesNotLengthenTheStall) {
+  cluster->get_fabric().set_extra_latency(mirror->name, 55ms);
+  ASSERT_GT(measure_write(), 100ms);
+  cluster->get_fabric().set_extra_latency(mirror->name, {});
+  write_serially(300ms);
+  cluster->set_paused(*mirror, true);
+  expect_replacement();
+}
+
+// It cannot tell the mirror's silence from a queue in its own link.
+TEST_P(SilentMirrorTest, OwnerThatHearsNobodyKeepsItsFragment) {
+  cluster->get_fabric().set_extra_latency(owner->name, 200ms);
   write_serially(10s);
   EXPECT_GT(count_events("mirror.silence_not_confirmed"), 0U);
   EXPECT_EQ(count_seals(), 0U);
@@ -149,6 +164,17 @@ TEST_F(HeartbeatTest, OwnerThatHearsFewPartnersAsksAManagerWithin200Ms) {
   EXPECT_LT(measure_write() / 1ms, 200);
   EXPECT_EQ(&find_current_mirror(), &spare);
   EXPECT_GT(count_events("mirror.manager_asked_about_silence"), 0U);
+}
+
+TEST_F(HeartbeatTest, PauseAfterTheLossOfTheThirdRackStallsAWriteForLessThan200Ms) {
+  start_hosts(9, 3);
+  for (SimulatedNode* host : cluster->list_nodes(NodeType::kHost)) {
+    if (host->rack != mirror->rack && host->rack != owner->rack) {
+      cluster->crash_node(*host, CrashMode::kPowerLoss);
+    }
+  }
+  cluster->set_paused(*mirror, true);
+  EXPECT_LT(measure_write() / 1ms, 200);
 }
 
 TEST_F(HeartbeatTest, OnlyOtherHostIsSealedOnceAndUsedAgainAfterItsPause) {
@@ -175,6 +201,11 @@ TEST_F(HeartbeatTest, SlowLinkToTheOnlyOtherHostIsReportedWithBothHosts) {
 
 TEST_F(HeartbeatTest, HungDeviceThatAnswersHeartbeatsStallsAWriteForLessThan200Ms) {
   start_hosts(3, 3);
+  // An earlier delay of the other copy's device does not excuse it.
+  set_device_latency(*owner, 100ms);
+  ASSERT_GE(measure_write(), 100ms);
+  owner->devices.front()->get_options() = {};
+  write_serially(500ms);
   set_device_latency(*mirror, 1h);
   EXPECT_LT(measure_write() / 1ms, 200);
   EXPECT_GT(count_events("mirror.stalled_device_detected"), 0U);
@@ -210,6 +241,21 @@ TEST_F(HeartbeatTest, MirrorWithASlowDeviceIsReplacedOnceAndNamed) {
   expect_report(HasSubstr("the cache device of " + mirror->name));
   simulator->run_for(60s);
   EXPECT_THAT(run_operation(cluster->get_status())->warnings(), testing::IsEmpty());
+}
+
+TEST_F(HeartbeatTest, OnePauseDuringAComparisonDoesNotMakeAMirrorSlow) {
+  start_hosts(3, 3);
+  cluster->get_fabric().set_extra_latency(mirror->name, 10ms);
+  while (count_events("mirror.peers_compared") == 0) {
+    ASSERT_OK(write_block(*owner, 0, 2));
+  }
+  cluster->get_fabric().set_extra_latency(mirror->name, {});
+  simulator->run_for(100ms);
+  cluster->get_fabric().set_partitioned(owner->name, mirror->name, true);
+  simulator->run_for(500ms);
+  cluster->get_fabric().heal_partitions();
+  simulator->run_for(4s);
+  EXPECT_EQ(count_events("mirror.slow_copy_detected"), 0U);
 }
 
 TEST_F(HeartbeatTest, SlowLinkOfTheOwnerReplacesNothingAndNamesTheOwner) {
