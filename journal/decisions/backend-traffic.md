@@ -113,8 +113,31 @@ Its work counts a read call as 8 encoded pages, with the standard error over the
 | **400** | 10,940 | 1.04 ± 0.02 | 0.43 | 15.5 |
 | 1,200 | 10,150 | 1.05 ± 0.02 | 0.41 | 15.2 |
 
-The longest interval adds little, and would delay both passes of a miss. The gain needs several calls for one server within an interval, so it disappears with hundreds of storage nodes.
-It was not measured on the dedicated machine.
+A later run of cold reads, at depths 128 and 512 and with more CPUs for the storage nodes, did saturate the thread in five periods. The detector then enabled the deferral.
+
+| Interval, µs | Sends for a read | Reads for a second of CPU time |
+|---|---|---|
+| No deferral | 0.34 | 50,800 |
+| 0 | 0.34 | 51,900 |
+| **400** | 0.31 | 54,600 |
+| 1,200 | 0.21 | 62,500 |
+
+The wrong guess was that the several sends of an iteration matter for cold reads: a batch of 32 already shared 11 sends. Only an interval above the batch's duration gains much.
+**1,200 µs is therefore 14% better for one deep reader, and was rejected.** It gains nothing measurable in the full host, and would add up to 1.2 ms to both passes of every neighbour's miss,
+whose [p99 beside a scan](read-misses.md) is 2 ms. The neighbours' latency with 400 µs was not measured, nor was any of this on the dedicated machine. The gain needs several calls for one server
+within an interval, so it disappears with hundreds of storage nodes. Sequential transfers took the same time with a forced deferral.
+
+The rest of that full host's profile is flat, so these were left unchanged. The figures are percent of the thread.
+
+| Candidate | Share | Finding |
+|---|---|---|
+| Allocation | 3.5 | The largest source has 0.5: receive buffers above 16 KiB, which have no pool. Freeing a stripe's pages has 0.4 |
+| Checksums | 1.7 | The only repeated one, 0.8, verifies a stripe's pages beside the encoder, and must stay |
+| Copies | 1.5 | Half moves a response's page out of its TLS record into an aligned buffer |
+| Timers | 0.8 | A unit write has two, of which one never expires |
+| Acknowledgements that `recv` sends | 1.3 | |
+| Deletions, confirmations and roots | | Deletions already take one call for each drive and 1,024 stripes. The others share the sends of reads |
+| The stripes' fill | | It was 0.22 to 0.32 at this scale, and a stripe takes 11 calls at any size |
 
 ## What stands in the way
 
