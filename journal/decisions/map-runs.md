@@ -117,6 +117,8 @@ On real processes, twelve rounds of scattered writes and discards with a detach 
 
 A review found two faults of the first version. Any closed group in the cluster made every volume merge. And a holder kept a destroyed stripe of its
 runs for up to eight checkpoints, so a volume that had survived the loss would have been refused at its next attach.
+An independent tester (a model) found a third by reading: a merge limited its slices only by the new changes, so a large file in the runs of one leaf
+was merged without yielding, in quadratic time.
 
 The first limit for a cheap merge followed the stripe size, so the simulations' small stripes gave every test runs. One that needs a
 parent's leaves to be replaced within a second then no longer saw that. A constant is also the better rule.

@@ -281,7 +281,8 @@ class LeafMerger {
   Future<> merge_range(BlockRange range, std::vector<MapEntry> leaf_entries,
                        bool copies_unchanged) {
     while (range.count > 0) {
-      const BlockRange slice = context_.map.frozen.limit_range(range, kSliceLength);
+      const BlockRange slice = tree_.deferred.limit_range(
+          context_.map.frozen.limit_range(range, kSliceLength), kSliceLength);
       range = {slice.get_end(), range.count - slice.count};
       std::vector<MapEntry> changes = context_.map.frozen.list_entries(slice);
       tree_.deferred.append_entries(slice, changes);

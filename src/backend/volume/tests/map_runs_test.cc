@@ -5,6 +5,7 @@
 #include "backend/api/layered_volume.h"
 #include "backend/volume/format/stripe_reader.h"
 #include "backend/volume/map/map_memory.h"
+#include "backend/volume/map/overlay.h"
 #include "backend/volume/remaining_volume.h"
 #include "backend/volume/tests/snapshot_fixture.h"
 
@@ -133,6 +134,24 @@ TEST_F(MapRunsTest, RunsAreLimitedByThePaidRate) {
     ASSERT_FALSE(storage.root->has_last_commit());
     EXPECT_EQ(read_last_checkpoint().run_pages.empty(), paid_iops == 1);
   }
+}
+
+TEST_F(MapRunsTest, MergeYieldsWithinTheRunsOfOneLeaf) {
+  options.min_merged_block_count = UINT64_MAX;
+  crash_and_reopen();
+  constexpr std::uint64_t kEntryCount = 100'000;
+  std::vector<Extent> extents;
+  for (std::uint64_t index = 0; index < kEntryCount; ++index) {
+    extents.push_back({{kBlockCount + 2 * index, 1}});
+  }
+  stage_extents(std::move(extents));
+  write_scattered_blocks(1, 11);
+  expect_runs();
+  const std::uint64_t event_count = simulator.get_event_count();
+  storage.policy.garbage_allowance = 0.1;
+  finish_background_work();
+  EXPECT_GT(simulator.get_event_count() - event_count, kEntryCount / kSliceLength);
+  expect_merged_leaves();
 }
 
 TEST_F(MapRunsTest, AdjacentBlocksAreMergedAtOnce) {
