@@ -61,7 +61,7 @@ TEST(SpanPolicyTest, BudgetThatCoversAFailureKeepsItsReserve) {
     const double rate = kBudgetBytes / seconds;
     const auto [start, growth] = compute_steady_limits({kBudgetBytes}, 1000, rate);
     const auto used_bytes =
-        static_cast<double>(start.cost_bytes + growth.cost_bytes - kBudgetBytes / 4);
+        static_cast<double>(start.cost_bytes + growth.cost_bytes) - 0.25 * kBudgetBytes;
     EXPECT_GE(0.93 * kBudgetBytes - used_bytes, 0.929 * 1.5 * rate) << seconds;
   }
   for (const double rate : {1e6, 1e5}) {
