@@ -32,7 +32,15 @@ the early renewal. The deadline of an inspection and the seal for a missing witn
 - **The latency of records as that of the device.** It includes partitions and pauses, so one of 2 s would have
   excused the other copy's device for 8 s. Only the device's reported and observed stalls count.
 - **Lag summed over volumes.** One delay of many records started a comparison: two or three in each simulated loss of a
-  rack. The lag must now span 200 ms, and those runs have none.
+  rack. The lag must now span 180 ms, and those runs have none.
+- **Probes 5 ms apart, and a third of their time late.** A mirror with 2% loss was replaced after 4.2 to 11.5 s, and a throttled
+  one after 3.9 s, 7.6 s or not within 15 s. They are now 2 ms apart, a quarter suffices, and one retransmission timeout starts them.
+- **One pause of 1.4 s during a comparison** made a healthy mirror slow. A probe now counts up to 400 ms, and four must be late.
+- **Three times the peak round trip as the timeout.** One delay of 110 ms then lengthened the next stall. Only a round trip that a
+  later request meets again counts, and only twice.
+- **No verdict for a shard that hears no partner.** After the loss of the third rack, a paused mirror would have stalled writes for
+  3 s, although its own rack had a replacement. A manager's answer now suffices.
+- **Any backlog excused a device.** A slow device causes one at each end of a segment, so its replacement took 3 s instead of 1.
 - **The inspection's deadline was overlooked.** With 2% loss no fragment was sealed, but `status` still showed data with
   one copy. A sealed copy is now awaited until it is silent.
 
@@ -43,6 +51,43 @@ The managers already confirm a server's silence through other servers
 a simulated server that ran for 10 ms of every 105 was suspended after 3.5 s. A commit round now subtracts the
 lateness of a 5 ms timer, which a fast round cancels, and that server stays in service.
 
-A host still reports a root replica that is late by 0.5 s, whether or not its server answers. That suspends a server
-that runs for 3 ms of every 98. Withholding the report while pings are answered was rejected without a run: the report is
-also what suspends a hung drive within a second.
+That alone was not enough: with one seed in six, a host's reports of a root replica that was late by 0.5 s still suspended it. A host now
+pings the late server. While that answers, its report suspends only a drive with an elevated latency or a failed poll, until the
+lateness has lasted 2 s. Eight seeds then pass. Withholding the report altogether was rejected without a run, because it is also
+what suspends a hung drive within a second.
+
+## Results
+
+Real processes in network namespaces, on four cores of a busy 32-core machine, so the times are upper bounds.
+
+| Case | Before | After |
+|---|---|---|
+| Seals of 4 hosts with 30 volumes each on full links of 250 Mbit/s, in 28 s | 22 to 462 | 0 in each of 2 runs without [link scheduling](../../docs/design/rate-control.md), and of 2 with it |
+| Seals of 24 volumes on saturated cache devices of 20 MiB/s, in 30 s | Some | 0 |
+| A mirror's link falls to 16 Mbit/s | Kept, unreported | Replaced once, after 1.4 to 1.5 s (3 runs) |
+| It loses 2% of its frames | Not run | Replaced once, after 1.5 to 2.0 s |
+| It gets half of a core | Kept, unreported | Replaced once, after 3.5 to 3.8 s |
+| The owner's link loses 2% | Repeated seals that blame the mirrors | No seal, and a warning names the owner |
+| All round trips take 100 ms | A seal every few seconds | No seal |
+| Heartbeats of an idle host with 30 volumes | | None, among 79 packets a second |
+| The same on full links | | 153 a second, probes included, among 3,200 packets |
+
+A write's stall in the simulator, in ms, with four seeds. The earlier detector is that of 38b6b234.
+
+| Fault of the mirror | Before | After |
+|---|---|---|
+| Pause | 161 to 163 | 144 to 152 |
+| Pause, after one delay of 110 ms | 161 to 163 | 146 to 155 |
+| Pause, after one of 100 ms | 493 to 557 | 269 to 311 |
+| Pause, with round trips of 40, 80, 120 and 200 ms to all hosts | 276, 396, 516, 706 | 283, 456, 685, 1,118 |
+| Hung device | 161 to 163 | 144 to 152 |
+| The same before the upgrade is finalized | 161 to 163 | 1,010 to 1,019 |
+
+A path that passes heartbeats but no records takes 1 s instead of 150 ms, by the rules. At 150 ms it looks like a retransmission
+timeout of TCP, which caused most false seals.
+
+## Not reached
+
+On full links, a paused mirror's volumes had a new fragment after 243 to 420 ms, against 369 to 1,089 before and a target of 200.
+The heartbeats bypass this host's queues, but not the first-in, first-out queue of the link, and the seal itself needs three
+round trips through it. Marking the control connections with DSCP, for switches that honour it, is untried.

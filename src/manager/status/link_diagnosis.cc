@@ -65,7 +65,8 @@ Future<std::string> diagnose_server(ManagerContext& context, Endpoint server,
   }
   const std::string fault =
       failure.is_small_ping_answered()
-          ? "passes small messages but not large ones; compare the MTU of its ports"
+          ? "passes small messages but not large ones in time; compare the MTU of its ports, and "
+            "check their speed and congestion"
           : fmt::format("fails ({:.200})", failure.error());
   working_hosts.push_back(context.node_name);
   co_return fmt::format("the link from {} to storage node {} {}. The node answers {}",

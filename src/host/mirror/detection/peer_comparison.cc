@@ -13,13 +13,15 @@ using Seconds = std::chrono::duration<double>;
 constexpr Duration kRoundDuration = 1s;
 constexpr int kMaxRoundCount = 3;
 // Small probes find lost packets and stalls, and large ones a low bandwidth.
-constexpr Duration kProbePause = 5ms;
-constexpr int kLargeProbeInterval = 4;
+constexpr Duration kProbePause = 2ms;
+constexpr int kLargeProbeInterval = 10;
 constexpr std::size_t kLargeProbeBytes = 16 * kKiB;
 
-// A link is slow if probes with at least this round trip take a third of the time.
+// A link is slow if probes with at least this round trip take a quarter of the time. Below a tenth,
+// further rounds are not worth their probes.
 constexpr Duration kLateRoundTrip = 8ms;
-constexpr int kLateDurationDivisor = 3;
+constexpr int kLateDurationDivisor = 4;
+constexpr int kNegligibleDurationDivisor = 10;
 // One pause is no slowness, so a probe counts only up to a limit, and several must be late.
 constexpr Duration kMaxLateDuration = 400ms;
 constexpr int kMinLateProbeCount = 4;
@@ -156,11 +158,13 @@ bool PeerMeasurement::has_slow_link() const {
 ComparisonVerdict judge_comparison(const Comparison& comparison, const std::string& local_host) {
   const PeerMeasurement& suspect = comparison.suspect;
   // Errors and silence have their own rules.
-  if (suspect.has_failed || (!suspect.has_slow_link() && !has_slow_device(suspect))) {
+  if (suspect.has_failed) {
     return {};
   }
-  if (!has_slow_device(suspect) && suspect.late_probe_count < kMinLateProbeCount) {
-    return {.is_conclusive = false};
+  if (!has_slow_device(suspect) &&
+      (!suspect.has_slow_link() || suspect.late_probe_count < kMinLateProbeCount)) {
+    return {.is_conclusive =
+                kNegligibleDurationDivisor * suspect.late_duration < suspect.total_duration};
   }
   const Duration delay = suspect.compute_link_delay() + suspect.compute_device_latency();
   Slowness slowness;

@@ -95,7 +95,7 @@ class PeerState {
   // A commit has waited for `wait`, and the peer synced its record `lag` after the other copy.
   void record_commit(Duration wait, Duration lag, TimePoint now) {
     if (lag >= kMinLag) {
-      first_lag_time_ = lagging_record_count_ == 0 ? now : first_lag_time_;
+      first_lag_time_ = lagging_record_count_ == 0 ? now - lag : first_lag_time_;
       last_lag_time_ = now;
       lag_duration_ = std::min(lag_duration_ + wait, 2 * kMinLagDuration);
       ++lagging_record_count_;
@@ -107,7 +107,8 @@ class PeerState {
     }
   }
   // True if commits spend a considerable part of their time waiting for this peer alone. That is no
-  // failure, only a reason to compare it with others. One delay of many records is none.
+  // failure, only a reason to compare it with others. One short delay of many records is none, but
+  // a retransmission timeout of TCP is.
   bool is_lagging() const {
     return lag_duration_ >= kMinLagDuration && lagging_record_count_ >= kMinLaggingRecordCount &&
            last_lag_time_ - first_lag_time_ >= kMinLagDuration;
@@ -119,7 +120,7 @@ class PeerState {
 
  private:
   static constexpr Duration kMinLag = std::chrono::milliseconds(10);
-  static constexpr Duration kMinLagDuration = std::chrono::milliseconds(200);
+  static constexpr Duration kMinLagDuration = std::chrono::milliseconds(180);
   static constexpr std::uint64_t kMinLaggingRecordCount = 6;
   static constexpr int kTimelyWaitDivisor = 4;
 

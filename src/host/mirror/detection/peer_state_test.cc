@@ -63,7 +63,7 @@ TEST_F(PeerStateTest, OnlyARepeatedRoundTripOutsideAFailureExtendsTheTimeout) {
   EXPECT_EQ(state_.get_silence_timeout(now_ + 3s), 130ms);
 }
 
-TEST_F(PeerStateTest, OneDelayOfManyRecordsIsNoLag) {
+TEST_F(PeerStateTest, OneShortDelayOfManyRecordsIsNoLag) {
   for (int volume_count = 0; volume_count < 30; ++volume_count) {
     state_.record_commit(90ms, 90ms, now_);
   }
