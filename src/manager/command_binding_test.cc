@@ -112,7 +112,7 @@ class CommandBindingTest : public ManagerTest {
     if (!request.changes().added_snapshot_ids().empty()) {
       const auto volume = backend->open_stripe_volume(
           VolumeId{request.volume_id()}, Epoch{++root_epoch},
-          read_record(request.volume_id()).root_group_id(), /*paid_iops=*/0);
+          read_record(request.volume_id()).root_group_id(), ThreadHint());
       const Result<RootState> root = co_await volume->acquire_root(RootVersion(), Sequence());
       CO_RETURN_IF_ERROR(root);
       const Result<ChangedRoot> changed = co_await volume->commit_changes(request.changes());

@@ -43,6 +43,9 @@
 namespace twinblk {
 namespace {
 
+// The shards get this part of `leaf_cache_size`, for the volumes that no back thread has.
+constexpr std::uint64_t kShardLeafCacheDivisor = 8;
+
 constexpr Duration kShardScrapeTimeout = std::chrono::seconds(2);
 // Below the default timeout of Prometheus, and above that of a survey with silent nodes.
 constexpr Duration kManagerScrapeTimeout = std::chrono::seconds(8);
@@ -213,13 +216,15 @@ Status start_back_threads(const HostConfig& config, const ShardThreadOptions& op
                           qos::LinkScheduler& link_scheduler, BackThreads& threads) {
   const std::uint64_t reserve_bytes =
       compute_back_thread_reserve_bytes(device_bytes / options.service_thread_count);
+  const std::uint64_t thread_leaf_cache_bytes =
+      config.leaf_cache_bytes - config.leaf_cache_bytes / kShardLeafCacheDivisor;
   for (std::uint32_t index = 0; index < options.service_thread_count; ++index) {
     RETURN_IF_ERROR(threads.start_thread(
         {.name = fmt::format("back{}", index),
          .poll_duration = options.poll_duration,
          .cpus = options.get_service_cpus(shard_count, index)},
         std::bind_front(connect_host_to_backend, std::cref(config.node), reserve_bytes,
-                        config.leaf_cache_bytes / options.service_thread_count,
+                        thread_leaf_cache_bytes / options.service_thread_count,
                         std::ref(link_scheduler))));
   }
   return {};
@@ -277,11 +282,21 @@ Future<Status> serve_host_shard(const HostConfig& config, const ShardedNode& nod
   if (config.recent_data_bytes) {
     options.recent_data_bytes = node.divide_among_shards(*config.recent_data_bytes);
   }
-  const std::unique_ptr<HostBackend> backend = back_threads.connect_shard(loop);
   auto streaming_network_creation = create_threaded_network(loop, config.node.tls);
   const auto streaming_network = co_await streaming_network_creation;
   CO_RETURN_IF_ERROR(streaming_network);
   qos::LinkMonitor link(loop, link_scheduler);
+  // A backend makes its monitor hold bulk data, which mirrored records must not wait for.
+  qos::LinkMonitor backend_link(loop, link_scheduler);
+  const std::shared_ptr<HostBackend> own_backend = connect_to_backend(
+      loop, {std::shared_ptr<Network>(), &backend_link.wrap_network(**network)},
+      config.node.managers,
+      {.map_memory_bytes = node.divide_among_shards(StripeBackendOptions().map_memory_bytes),
+       .max_leaf_cache_bytes =
+           config.leaf_cache_bytes / kShardLeafCacheDivisor / node.get_shard_count(),
+       .link = &backend_link});
+  const std::unique_ptr<HostBackend> backend =
+      back_threads.connect_shard(loop, {shard_index, own_backend.get()});
   options.streaming_network = streaming_network->get();
   const auto shard = co_await start_host_shard(loop, **network, counting_device, *backend,
                                                export_factory, link, options);

@@ -84,6 +84,12 @@ class CommittingVolume : public BackendVolume {
   virtual Future<Status> collect_before_release() = 0;
 };
 
+// It only chooses a volume's thread; see VolumeThrottle::set_rate().
+struct ThreadHint {
+  std::uint64_t paid_iops = 0;
+  bool has_parent = false;
+};
+
 // A host's only view of the storage nodes.
 class HostBackend {
  public:
@@ -92,10 +98,9 @@ class HostBackend {
   // Passes on the capability that came with a lease, which saves that volume a manager call.
   virtual void store_capability(const proto::SignedCapability& capability) = 0;
   // Call at most once for each epoch. It sends nothing. The HostBackend outlives the result.
-  // `paid_iops` only chooses the volume's thread; see VolumeThrottle::set_rate().
   virtual std::unique_ptr<CommittingVolume> open_stripe_volume(VolumeId volume_id, Epoch epoch,
                                                                std::uint64_t root_group_id,
-                                                               std::uint64_t paid_iops) = 0;
+                                                               ThreadHint hint) = 0;
 
   // Opens a snapshot with its whole chain. It sends nothing. The HostBackend outlives the result.
   virtual std::unique_ptr<LayeredVolume> open_snapshot(SnapshotAddress snapshot) = 0;

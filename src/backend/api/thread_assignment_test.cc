@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <array>
+#include <vector>
 
 namespace twinblk {
 namespace {
@@ -45,6 +46,37 @@ TEST(ThreadAssignmentTest, OverlappingLeasesOfVolumeShareThreadAndCountOnce) {
   EXPECT_EQ(assignment.find_payer_thread(VolumeId{1}), 0);
   assignment.remove_volume(VolumeId{1});
   EXPECT_EQ(assignment.find_payer_thread(VolumeId{1}), assignment.get_default_thread());
+}
+
+// Adds volumes of 1,000 paid IOPS to the shards in turn. Returns how many stay on each shard.
+std::vector<int> count_shard_volumes(std::uint32_t shard_count, std::uint32_t volume_count) {
+  ThreadAssignment assignment(1);
+  std::vector<int> counts(shard_count);
+  for (std::uint32_t id = 0; id < volume_count; ++id) {
+    const std::size_t index = assignment.add_volume(VolumeId{id}, 900, {id % shard_count, true});
+    counts[id % shard_count] += index == ThreadAssignment::kOwnShard ? 1 : 0;
+    EXPECT_EQ(assignment.find_payer_thread(VolumeId{id}), 0);
+  }
+  return counts;
+}
+
+TEST(ThreadAssignmentTest, ShardsShareOnlyTheExcessOfAFullThread) {
+  EXPECT_EQ(count_shard_volumes(3, 48), (std::vector{0, 0, 0}));
+  EXPECT_EQ(count_shard_volumes(3, 60), (std::vector{3, 3, 3}));
+  EXPECT_EQ(count_shard_volumes(3, 120), (std::vector{18, 18, 18}));
+}
+
+TEST(ThreadAssignmentTest, ShardThatIsBusierThanTheThreadGetsNoBackendWork) {
+  EXPECT_EQ(count_shard_volumes(1, 120), (std::vector{0}));
+}
+
+TEST(ThreadAssignmentTest, RemovalFreesTheShardsShare) {
+  ThreadAssignment assignment(1);
+  ASSERT_EQ(assignment.add_volume(VolumeId{1}, 50'000, {0, true}), 0);
+  ASSERT_EQ(assignment.add_volume(VolumeId{2}, 5'000, {1, true}), ThreadAssignment::kOwnShard);
+  ASSERT_EQ(assignment.add_volume(VolumeId{3}, 0, {1, true}), 0);
+  assignment.remove_volume(VolumeId{2});
+  EXPECT_EQ(assignment.add_volume(VolumeId{4}, 0, {1, true}), ThreadAssignment::kOwnShard);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "io/loop/inline_channel.h"
 #include "proto/security.pb.h"
 
 namespace twinblk {
@@ -252,23 +253,34 @@ class RoutedSnapshot final : public LayeredVolume {
 
 class ThreadedBackend final : public HostBackend {
  public:
-  ThreadedBackend(std::vector<BackThreadLink> links, ThreadAssignment& assignment)
-      : links_(std::move(links)), assignment_(assignment) {}
+  ThreadedBackend(std::vector<BackThreadLink> links, ThreadAssignment& assignment,
+                  ShardBackend shard)
+      : links_(std::move(links)),
+        shard_link_{std::make_unique<InlineChannel>(), shard.backend},
+        shard_index_(shard.shard_index),
+        assignment_(assignment) {}
 
   void store_capability(const proto::SignedCapability& capability) override {
     for (const BackThreadLink& link : links_) {
       link.channel->post(
           [capability, backend = link.backend] { backend->store_capability(capability); });
     }
+    if (shard_link_.backend != nullptr) {
+      shard_link_.backend->store_capability(capability);
+    }
   }
 
   std::unique_ptr<CommittingVolume> open_stripe_volume(VolumeId volume_id, Epoch epoch,
                                                        std::uint64_t root_group_id,
-                                                       std::uint64_t paid_iops) override {
-    const BackThreadLink& link = links_[assignment_.add_volume(volume_id, paid_iops)];
+                                                       ThreadHint hint) override {
+    // Other shards read a clone's image, and must reach the thread that has its pacer.
+    const bool may_use_shard = shard_link_.backend != nullptr && !hint.has_parent;
+    const std::size_t index =
+        assignment_.add_volume(volume_id, hint.paid_iops, {shard_index_, may_use_shard});
+    const BackThreadLink& link = index == ThreadAssignment::kOwnShard ? shard_link_ : links_[index];
     auto volume = std::make_unique<ThreadedCommittingVolume>(*link.channel, assignment_, volume_id);
     link.channel->post([=, backend = link.backend, slot = volume->get_slot()] {
-      *slot = backend->open_stripe_volume(volume_id, epoch, root_group_id, paid_iops);
+      *slot = backend->open_stripe_volume(volume_id, epoch, root_group_id, hint);
     });
     return volume;
   }
@@ -296,14 +308,17 @@ class ThreadedBackend final : public HostBackend {
 
  private:
   std::vector<BackThreadLink> links_;
+  BackThreadLink shard_link_;
+  std::uint32_t shard_index_;
   ThreadAssignment& assignment_;
 };
 
 }  // namespace
 
 std::unique_ptr<HostBackend> create_threaded_backend(std::vector<BackThreadLink> links,
-                                                     ThreadAssignment& assignment) {
-  return std::make_unique<ThreadedBackend>(std::move(links), assignment);
+                                                     ThreadAssignment& assignment,
+                                                     ShardBackend shard) {
+  return std::make_unique<ThreadedBackend>(std::move(links), assignment, shard);
 }
 
 }  // namespace twinblk

@@ -29,7 +29,7 @@ class ConnectedBackend final : public HostBackend {
 
   std::unique_ptr<CommittingVolume> open_stripe_volume(VolumeId volume_id, Epoch epoch,
                                                        std::uint64_t root_group_id,
-                                                       std::uint64_t /*paid_iops*/) override {
+                                                       ThreadHint /*hint*/) override {
     create_stripe_clients();
     return stripe::create_held_volume(
         {loop_, rpc_client_, capability_fetcher_, *groups_, *stripe_client_, *legacy_client_},

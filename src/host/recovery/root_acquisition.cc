@@ -14,7 +14,8 @@ RootAcquisition::RootAcquisition(LeaseScope& scope)
     : scope_(scope),
       volume_(scope.context.backend.open_stripe_volume(
           scope.metadata.get_id(), scope.copies.get_lease_epoch(),
-          scope.metadata.get_record().root_group_id(), scope.metadata.get_rate().paid_iops)) {
+          scope.metadata.get_record().root_group_id(),
+          {scope.metadata.get_rate().paid_iops, scope.metadata.get_record().has_parent()})) {
   if (const auto* entry = scope.context.transport.rpc_client.get_capabilities().find_entry(
           to_integer(scope.metadata.get_id()))) {
     scope.context.backend.store_capability(entry->capability);

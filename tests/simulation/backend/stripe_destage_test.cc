@@ -92,7 +92,7 @@ TEST_F(StripeDestageTest, RootIsTheVolumeAsOfItsDestagedSequence) {
                                          PeerIdentity{"reader", "manager"}),
       cluster->get_manager_endpoints());
   const auto volume = backend->open_stripe_volume(VolumeId{record.id()}, Epoch{record.epoch() + 1},
-                                                  record.root_group_id(), record.paid_iops());
+                                                  record.root_group_id(), {record.paid_iops()});
   const Result<RootState> root = run_operation(volume->acquire_root({}, {}));
   ASSERT_OK(root.get_status());
   const std::uint64_t destaged = to_integer(root->destaged_sequence);

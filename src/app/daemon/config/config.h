@@ -70,7 +70,7 @@ struct HostConfig {
   std::optional<std::uint64_t> back_thread_count;
   std::optional<std::uint64_t> max_paid_iops;
   std::optional<std::uint64_t> recent_data_bytes;
-  std::uint64_t leaf_cache_bytes = UINT64_MAX;  // The back threads divide it equally.
+  std::uint64_t leaf_cache_bytes = UINT64_MAX;  // For all threads together.
   std::uint64_t endurance_bytes = 0;  // Of the cache device. Zero derives it from the size.
 };
 

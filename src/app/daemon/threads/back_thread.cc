@@ -3,7 +3,6 @@
 #include <future>
 
 #include "app/daemon/threads/ring_channel.h"
-#include "backend/api/threaded_backend.h"
 #include "io/loop/reactor.h"
 
 namespace twinblk {
@@ -27,14 +26,15 @@ BackThreads::~BackThreads() {
   }
 }
 
-std::unique_ptr<HostBackend> BackThreads::connect_shard(UringEventLoop& shard_loop) {
+std::unique_ptr<HostBackend> BackThreads::connect_shard(UringEventLoop& shard_loop,
+                                                        ShardBackend shard) {
   std::vector<BackThreadLink> links;
   links.reserve(threads_.size());
   for (const Thread& thread : threads_) {
     links.push_back(
         {create_ring_channel(shard_loop, thread.loop_thread->get_loop()), thread.backend.get()});
   }
-  return create_threaded_backend(std::move(links), assignment_);
+  return create_threaded_backend(std::move(links), assignment_, shard);
 }
 
 std::optional<Duration> BackThreads::read_busy_duration(std::size_t thread_index,

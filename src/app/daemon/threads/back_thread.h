@@ -9,6 +9,7 @@
 #include "app/daemon/threads/worker_thread.h"
 #include "backend/api/committing_volume.h"
 #include "backend/api/thread_assignment.h"
+#include "backend/api/threaded_backend.h"
 
 namespace twinblk {
 
@@ -28,7 +29,7 @@ class BackThreads {
   Status start_thread(LoopThread::Options options, const BackendFactory& factory);
 
   // Call it on the thread of `shard_loop`. This object outlives the result.
-  std::unique_ptr<HostBackend> connect_shard(UringEventLoop& shard_loop);
+  std::unique_ptr<HostBackend> connect_shard(UringEventLoop& shard_loop, ShardBackend shard);
 
   std::size_t get_thread_count() const { return threads_.size(); }
   // Blocks the calling thread. Returns nothing if the back thread does not answer within `timeout`.

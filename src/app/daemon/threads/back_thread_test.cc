@@ -89,7 +89,7 @@ class FakeBackend final : public HostBackend {
   void store_capability(const proto::SignedCapability& /*capability*/) override {}
   std::unique_ptr<CommittingVolume> open_stripe_volume(VolumeId /*volume_id*/, Epoch /*epoch*/,
                                                        std::uint64_t /*root_group_id*/,
-                                                       std::uint64_t /*paid_iops*/) override {
+                                                       ThreadHint /*hint*/) override {
     EXPECT_EQ(std::this_thread::get_id(), thread_id_);
     return std::make_unique<FakeVolume>(thread_index_);
   }
@@ -110,10 +110,12 @@ class FakeBackend final : public HostBackend {
 
 // Use it on one thread.
 struct Shard {
-  explicit Shard(BackThreads& threads) : backend(threads.connect_shard(*loop)) {}
+  explicit Shard(BackThreads& threads, std::uint32_t index = 0)
+      : backend(threads.connect_shard(*loop, {index, &own_backend})) {}
 
-  std::unique_ptr<CommittingVolume> open_volume(std::uint64_t id, std::uint64_t paid_iops) const {
-    return backend->open_stripe_volume(VolumeId{id}, Epoch{1}, 1, paid_iops);
+  std::unique_ptr<CommittingVolume> open_volume(std::uint64_t id, std::uint64_t paid_iops,
+                                                bool has_parent = false) const {
+    return backend->open_stripe_volume(VolumeId{id}, Epoch{1}, 1, {paid_iops, has_parent});
   }
   std::uint64_t find_thread(BackendVolume& volume, std::uint64_t payer_id = 0) const {
     return loop->run_until_ready(volume.read_for_payer({0, 1}, {VolumeId{payer_id}}))
@@ -122,6 +124,7 @@ struct Shard {
   }
 
   std::unique_ptr<UringEventLoop> loop = *UringEventLoop::create({.max_poll_duration = {}});
+  FakeBackend own_backend{kThreadCount};
   std::unique_ptr<HostBackend> backend;
 };
 
@@ -174,6 +177,19 @@ TEST_F(BackThreadsTest, ImageIsReadOnThreadOfPayingCloneOfAnotherShard) {
     EXPECT_EQ(shard.find_thread(*image, /*payer_id=*/1), 0);
     EXPECT_EQ(shard.find_thread(*image, /*payer_id=*/2), 1);
     EXPECT_EQ(shard.find_thread(*image, /*payer_id=*/77), kThreadCount - 1);
+  });
+}
+
+TEST_F(BackThreadsTest, ShardServesItsVolumeBesideFullThreadsUnlessItIsAClone) {
+  const Shard busy_shard(threads_, 0);
+  std::vector<std::unique_ptr<CommittingVolume>> volumes;
+  for (std::uint64_t id = 1; id <= kThreadCount; ++id) {
+    volumes.push_back(busy_shard.open_volume(id, 60'000));
+  }
+  const std::jthread other_thread([this] {
+    const Shard shard(threads_, 1);
+    EXPECT_EQ(shard.find_thread(*shard.open_volume(10, 500)), kThreadCount);
+    EXPECT_EQ(shard.find_thread(*shard.open_volume(11, 500, /*has_parent=*/true)), 0);
   });
 }
 
