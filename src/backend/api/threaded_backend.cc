@@ -1,5 +1,7 @@
 #include "backend/api/threaded_backend.h"
 
+#include <spdlog/spdlog.h>
+
 #include <utility>
 
 #include "io/loop/inline_channel.h"
@@ -277,6 +279,11 @@ class ThreadedBackend final : public HostBackend {
     const bool may_use_shard = shard_link_.backend != nullptr && !hint.has_parent;
     const std::size_t index =
         assignment_.add_volume(volume_id, hint.paid_iops, {shard_index_, may_use_shard});
+    if (index == ThreadAssignment::kOwnShard) {
+      spdlog::info(
+          "volume_id={} does its backend work on its shard, since the back threads are full",
+          volume_id);
+    }
     const BackThreadLink& link = index == ThreadAssignment::kOwnShard ? shard_link_ : links_[index];
     auto volume = std::make_unique<ThreadedCommittingVolume>(*link.channel, assignment_, volume_id);
     link.channel->post([=, backend = link.backend, slot = volume->get_slot()] {
