@@ -32,6 +32,11 @@ class ObservedDuration {
 
 class PeerState {
  public:
+  struct RoundTrip {
+    TimePoint send_time;
+    Duration earlier_peak{};
+  };
+
   // Any response of the peer, on any connection, ends its silence.
   void record_response(TimePoint now) {
     if (is_silence_confirmed_) {
@@ -41,8 +46,9 @@ class PeerState {
     silence_.reset_duration(now);
     response_time_ = now;
   }
-  // The response to a request that waits for no device: a renewal or a heartbeat.
-  void record_round_trip(TimePoint send_time, TimePoint now);
+  // These two are for a request that waits for no device: a renewal or a heartbeat.
+  RoundTrip start_round_trip(TimePoint now) const { return {now, round_trip_.get_peak(now)}; }
+  void record_round_trip(const RoundTrip& start, TimePoint now);
   void record_acknowledgement(TimePoint send_time, TimePoint now) {
     record_response(now);
     end_device_stall(now);
@@ -64,7 +70,10 @@ class PeerState {
   bool is_silence_confirmed() const { return is_silence_confirmed_; }
   // The longest silence that the recent round trips and the peer's wait for its CPU can explain.
   Duration get_silence_timeout(TimePoint now) const;
-  bool is_overdue(TimePoint now) const { return 2 * get_silence() >= get_silence_timeout(now); }
+  // The time in which others must answer to confirm the silence.
+  Duration get_confirmation_timeout(TimePoint now) const;
+  // True if a confirmation must begin now to end before the silence's timeout.
+  bool is_overdue(TimePoint now) const;
   bool is_silent(TimePoint now) const;
   // For how long heartbeats have shown pending records and no completion.
   Duration get_device_stall() const { return device_stall_.get_duration(); }
@@ -86,7 +95,7 @@ class PeerState {
   // A commit has waited for `wait`, and the peer synced its record `lag` after the other copy.
   void record_commit(Duration wait, Duration lag, TimePoint now) {
     if (lag >= kMinLag) {
-      first_lag_time_ = lagging_record_count_ == 0 ? now : first_lag_time_;
+      first_lag_time_ = lagging_record_count_ == 0 ? now - lag : first_lag_time_;
       last_lag_time_ = now;
       lag_duration_ = std::min(lag_duration_ + wait, 2 * kMinLagDuration);
       ++lagging_record_count_;
@@ -98,7 +107,8 @@ class PeerState {
     }
   }
   // True if commits spend a considerable part of their time waiting for this peer alone. That is no
-  // failure, only a reason to compare it with others. One delay of many records is none.
+  // failure, only a reason to compare it with others. One short delay of many records is none, but
+  // a retransmission timeout of TCP is.
   bool is_lagging() const {
     return lag_duration_ >= kMinLagDuration && lagging_record_count_ >= kMinLaggingRecordCount &&
            last_lag_time_ - first_lag_time_ >= kMinLagDuration;
@@ -110,7 +120,7 @@ class PeerState {
 
  private:
   static constexpr Duration kMinLag = std::chrono::milliseconds(10);
-  static constexpr Duration kMinLagDuration = std::chrono::milliseconds(200);
+  static constexpr Duration kMinLagDuration = std::chrono::milliseconds(180);
   static constexpr std::uint64_t kMinLaggingRecordCount = 6;
   static constexpr int kTimelyWaitDivisor = 4;
 
@@ -125,6 +135,8 @@ class PeerState {
   TimePoint recovery_time_ = TimePoint::min();  // The end of the latest confirmed silence.
   TimePoint acknowledgement_time_ = TimePoint::min();
   RecentPeak round_trip_{std::chrono::seconds(1)};
+  // The round trips that a later request has met again, so that a single delay is none of them.
+  RecentPeak repeated_round_trip_{std::chrono::seconds(1)};
   RecentPeak device_latency_{std::chrono::seconds(5)};
   RecentPeak acknowledgement_gap_{std::chrono::seconds(5)};
   ObservedDuration device_stall_;
