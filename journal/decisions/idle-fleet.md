@@ -74,6 +74,16 @@ Not done: a bound on a server's connections, and batches of root commits.
 
 After these changes `RemirroringOfTwoLostHostsSparesOtherVolumes` failed on its seed, with a `write_p99_ratio`
 of 2.12 against 2. Seeds 1 to 8 suggested a cause (mean 1.81 against 1.59 without the changes), but 20 further
-seeds did not (1.74 against 1.72). Each side exceeds 2 for one of the 28 seeds. The test is unchanged. With two traced
-seeds, writes of 4 to 6 ms occur on several hosts while they re-mirror, and never before. A copy has up to 2 MiB
-in flight, which occupies that scenario's cache device for 7 ms; that this is the cause was not tested.
+seeds did not (1.74 against 1.72). Each side exceeds 2 for one of the 28 seeds. The test is unchanged.
+
+The slow writes, of 4 to 6 ms, are on hosts that re-mirror. A copy had up to 2 MiB in flight, which occupies
+that scenario's cache device for 7 ms. Seeds 1 to 6:
+
+| In flight | `write_p99_ratio` (limit 2): mean; highest | `sending_device_busy` (target 0.7): mean; lowest |
+|---|---|---|
+| 2 MiB | 1.81; 2.12 | 0.77; 0.71 |
+| **1 MiB** | 1.68; 1.91 | 0.69; 0.62 |
+| 512 KiB | 1.57; 1.86 | 0.59; 0.54 |
+
+With 1 MiB every seed has a lower ratio. That costs a tenth of the re-mirroring's rate, and half of the seeds
+then miss its target. Meeting both needs a device queue in which guests' writes pass those of a copy.

@@ -16,7 +16,8 @@ namespace {
 constexpr Duration kCallTimeout = std::chrono::seconds(2);
 constexpr Duration kFailureMemory = std::chrono::seconds(5);
 constexpr std::uint64_t kCopyBatchRecords = 1024;
-constexpr std::uint64_t kMaxCopyBytesInFlight = 2 * kMiB;
+// More copies faster, but delays other volumes' writes; see journal/decisions/idle-fleet.md.
+constexpr std::uint64_t kMaxCopyBytesInFlight = kMiB;
 
 Future<Result<std::vector<BlockData>>> read_records(WriteLog& log, std::vector<RecordKey> keys) {
   co_return co_await log.read_records(std::move(keys));
