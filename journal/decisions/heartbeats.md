@@ -91,3 +91,6 @@ timeout of TCP, which caused most false seals.
 On full links, a paused mirror's volumes had a new fragment after 243 to 420 ms, against 369 to 1,089 before and a target of 200.
 The heartbeats bypass this host's queues, but not the first-in, first-out queue of the link, and the seal itself needs three
 round trips through it. Marking the control connections with DSCP, for switches that honour it, is untried.
+
+By the rules, an idle candidate looks faster than a mirror whose link one volume fills. If every partner's link is slower than the
+owner's, that volume therefore moves about once a minute. This was not run.

@@ -113,10 +113,11 @@ void PeerMonitor::poll_peer(Peer& peer, TimePoint start_time, std::uint32_t shar
 Future<> PeerMonitor::wait_until_silent(Peer& peer, std::uint32_t shard_key, Duration delay) {
   const TimePoint start_time = loop_.get_time();
   co_await loop_.sleep_for(delay);
-  while (!peer.state.is_silent(loop_.get_time())) {
+  // An earlier silence lasts until a response, so even a silent peer gets a heartbeat.
+  do {
     co_await wait_for_poll();
     poll_peer(peer, start_time, shard_key);
-  }
+  } while (!peer.state.is_silent(loop_.get_time()));
 }
 
 Future<> PeerMonitor::send_heartbeat(Peer& peer) {
