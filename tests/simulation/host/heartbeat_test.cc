@@ -302,9 +302,9 @@ TEST_F(HeartbeatTest, MissingWitnessIsAddedWithoutASealAndLearnsTheLastCommit) {
 // own connections to the mirror fail, so no renewal arrives.
 TEST_F(HeartbeatTest, HolderThatAnswersHeartbeatsKeepsItsLeaseForThreeMoreSeconds) {
   start_hosts(2, 2);
-  // The mirror has found the holder silent once, but a manager has reached it.
+  // The mirror has found the holder silent once, for longer than a heartbeat waits.
   cluster->get_fabric().set_partitioned(owner->name, mirror->name, true);
-  simulator->run_for(1700ms);
+  simulator->run_for(7s);
   cluster->get_fabric().heal_partitions();
   ASSERT_OK(write_block(*owner, 0, 1));
   simulator->run_for(5s);
