@@ -19,6 +19,8 @@ import the libraries of the earlier reproducers, which are not in this repositor
 | [migration](decisions/migration.md) | The handover, the return to the source and the hot set |
 | [export-identity](decisions/export-identity.md) | Socket paths that no later export reuses |
 | [manager](decisions/manager.md) | How stateless managers cache and update etcd |
+| [command-latency](decisions/command-latency.md) | One barrier for each call, the lease in the attach's transaction, and batches |
+| [idle-fleet](decisions/idle-fleet.md) | Short polls, summaries for `status`, and a rare sweep |
 | [etcd-member-startup](decisions/etcd-member-startup.md) | Starting an etcd member whose disk may be old |
 | [foreign-state](decisions/foreign-state.md) | Nodes and devices of other clusters, and stale reads from etcd |
 | [manager-visibility](decisions/manager-visibility.md) | Telling dead hosts from a manager that is cut off |
@@ -58,6 +60,7 @@ import the libraries of the earlier reproducers, which are not in this repositor
 | [read-cache](decisions/read-cache.md) | The index layout, S3-FIFO against ARC, read-ahead and admission |
 | [read-cache-writes](decisions/read-cache-writes.md) | Fewer device writes: admission at the second miss, adjacent slots, and updates against hit rates |
 | [read-cache-runs](decisions/read-cache-runs.md) | Gathering an extent's blocks within their set, against a cache that appends |
+| [read-cache-misses](decisions/read-cache-misses.md) | Why a full host misses 22%, policies that gained nothing, and headers of 512 bytes |
 | [shard-cpu-time](decisions/shard-cpu-time.md) | What header stamps, buffer pools and direct log reads each gain |
 | [shard-choice](decisions/shard-choice.md) | Spreading volumes over shards, and why the key stays permanent |
 | [images](decisions/images.md) | Copies against layers, the cut, sharing between shards and striping |
@@ -88,11 +91,13 @@ import the libraries of the earlier reproducers, which are not in this repositor
 | [accepted-group-loss](decisions/accepted-group-loss.md) | Giving up a placement group whose devices are destroyed |
 | [backend-overload](decisions/backend-overload.md) | Telling a slow storage node from an overloaded one |
 | [failure-detection](decisions/failure-detection.md) | Telling a failed copy from a busy one, and where a re-acquired fragment is sealed |
+| [heartbeats](decisions/heartbeats.md) | Lateness alone is not failure |
 | [suspension-evidence](decisions/suspension-evidence.md) | What it takes to suspend a storage node |
 | [rebuild-space](decisions/rebuild-space.md) | A rebuild that does not fit |
 | [rate-controller](decisions/rate-controller.md) | Prices against dmClock, and the admission curve |
 | [rate-control-bottlenecks](decisions/rate-control-bottlenecks.md) | Floors on disks with a quota and behind saturated links |
 | [rates-on-stripes](decisions/rates-on-stripes.md) | Units in paced parts, overhead, hedge credit, and lessons for one control law. Also the [earlier figures](decisions/rates-on-chunks.md) and the [tests' successors](decisions/successor-tests-rates.md) |
+| [link-scheduling](decisions/link-scheduling.md) | Dividing a host's saturated link by prices and a window |
 | [control-law](decisions/control-law.md) | Why CPUs and links have no divisor or delay target, and the reservation of maintenance |
 | [paid-rate-at-the-guest](decisions/paid-rate-at-the-guest.md) | Mixed guests, stalled destage, slow syncs and the utilization of links |
 | [stripe-drive](decisions/stripe-drive.md) | Allocation, the metadata log, the index's memory and restart time of a drive |
@@ -108,6 +113,10 @@ import the libraries of the earlier reproducers, which are not in this repositor
 | [snapshot-map](decisions/snapshot-map.md) | Generations, reverts, diffs and flattening in the map, their costs, and mutations of their rules |
 | [stripe-collection](decisions/stripe-collection.md) | Which stripes to collect, how to read them, and garbage under a fast writer |
 | [garbage-allowance](decisions/garbage-allowance.md) | How much garbage each volume keeps, in an empty and a nearly full cluster |
+| [long-spans](decisions/long-spans.md) | How long data stays dirty, and even destage in the log's order |
+| [map-runs](decisions/map-runs.md) | Runs in the volume map, against deferred entries and a larger overlay |
+| [ancestor-reads](decisions/ancestor-reads.md) | Reads through a chain of ancestors |
+| [volume-context](decisions/volume-context.md) | The parts of an open volume |
 | [group-retirement](decisions/group-retirement.md) | Recoding stripes when a drain leaves too few servers |
 | [emulated-drive](decisions/emulated-drive.md) | A modelled NVMe drive for benchmarks |
 | [commit-coalescing](decisions/commit-coalescing.md) | The shard's roofline, and why fewer commits and sends gained nothing |
@@ -120,6 +129,7 @@ import the libraries of the earlier reproducers, which are not in this repositor
 | [back-thread](decisions/back-thread.md) | The back thread's roofline at a full host's rate |
 | [back-threads](decisions/back-threads.md) | The count of back threads, the assignment of volumes, and four layouts on four cores |
 | [read-misses](decisions/read-misses.md) | A queue of reads by volume, and a piece without timers |
+| [backend-traffic](decisions/backend-traffic.md) | Cache misses, bytes and system calls between a back thread and the storage nodes |
 | [digest-sampling](decisions/digest-sampling.md) | Listing a group only when a difference persists |
 
 ## I/O and transport
@@ -150,6 +160,7 @@ import the libraries of the earlier reproducers, which are not in this repositor
 | [node-identity](decisions/node-identity.md) | Duplicate processes, and cache devices that disappear and return |
 | [clones-on-stripes](decisions/clones-on-stripes.md) | Images, clones and salvage as referenced snapshots |
 | [volume-backups](decisions/volume-backups.md) | The data path and the repository of backups, and snapshot schedules |
+| [backups-that-scale](decisions/backups-that-scale.md) | Verification records, retention and schedules |
 | [successor-tests-servers](decisions/successor-tests-servers.md) | The tests that replace those of the chunk backend |
 | [successor-tests-images](decisions/successor-tests-images.md) | The tests that replace those of the image copy |
 | [successor-tests-review](decisions/successor-tests-review.md) | Which successors are equal, weaker or missing |
