@@ -20,8 +20,6 @@ constexpr Duration kPriceLifetime = 5s;
 constexpr double kBurstSeconds = 0.004;
 // The next round of destage would otherwise fill the queue before a price takes effect.
 constexpr Duration kBurstLifetime = 1min;
-// Connections that wait for a retransmission timeout must not occupy the window for that long.
-constexpr Duration kMaxPendingAge = 60ms;
 constexpr Duration kMaxRepairDebt = 1s;
 
 }  // namespace
@@ -53,7 +51,7 @@ LinkScheduler::Grant LinkScheduler::record_measurement(const Measurement& measur
   const DirectionState& egress = get_state(LinkDirection::kEgress);
   replace_backlog(recorded_backlog, measurement.backlog);
   const Duration base_delay = egress.controller.get_window().get_base_delay();
-  Grant grant{.max_pending_age = std::min(2 * egress.median_delay + LinkWindow::kTargetDelay,
+  Grant grant{.max_pending_age = std::min(2 * egress.median_delay + kTargetLinkDelay,
                                           base_delay + kMaxPendingAge)};
   if (egress.controller.is_active()) {
     const auto [pending_bytes, held_bytes] = measurement.backlog;

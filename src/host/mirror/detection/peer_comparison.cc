@@ -13,13 +13,18 @@ using Seconds = std::chrono::duration<double>;
 constexpr Duration kRoundDuration = 1s;
 constexpr int kMaxRoundCount = 3;
 // Small probes find lost packets and stalls, and large ones a low bandwidth.
-constexpr Duration kProbePause = 5ms;
-constexpr int kLargeProbeInterval = 4;
+constexpr Duration kProbePause = 2ms;
+constexpr int kLargeProbeInterval = 10;
 constexpr std::size_t kLargeProbeBytes = 16 * kKiB;
 
-// A link is slow if probes with at least this round trip take a third of the time.
+// A link is slow if probes with at least this round trip take a quarter of the time. Below a tenth,
+// further rounds are not worth their probes.
 constexpr Duration kLateRoundTrip = 8ms;
-constexpr int kLateDurationDivisor = 3;
+constexpr int kLateDurationDivisor = 4;
+constexpr int kNegligibleDurationDivisor = 10;
+// One pause is no slowness, so a probe counts only up to a limit, and several must be late.
+constexpr Duration kMaxLateDuration = 400ms;
+constexpr int kMinLateProbeCount = 4;
 constexpr Duration kSlowDeviceLatency = 25ms;
 // A backlogged log has up to 4 MiB in flight, so this is the latency of a device of 56 MB/s.
 constexpr Duration kSlowBackloggedLatency = 75ms;
@@ -39,7 +44,8 @@ bool is_short_of_cpu(const PeerMeasurement& peer) {
 
 // A slow device causes a backlog now and then, and no queue lets a write end long after later ones.
 bool has_device_queue(const PeerMeasurement& peer) {
-  return 2 * peer.backlog_probe_count >= peer.probe_count && peer.overtaken_write_count < kMinOvertakenWriteCount;
+  return 2 * peer.backlog_probe_count >= peer.probe_count &&
+         peer.overtaken_write_count < kMinOvertakenWriteCount;
 }
 
 // Moving the local copy doubles the load of the link, so a busy local device has a higher limit.
@@ -120,7 +126,10 @@ PeerMeasurement create_measurement(const Peer& peer) {
 
 void PeerMeasurement::record_probe(Duration round_trip, const PeerState& state, TimePoint now) {
   ++probe_count;
-  late_duration += round_trip >= kLateRoundTrip ? round_trip : Duration();
+  if (round_trip >= kLateRoundTrip) {
+    late_duration += std::min(round_trip, kMaxLateDuration);
+    ++late_probe_count;
+  }
   squared_round_trip_sum_s += Seconds(round_trip).count() * Seconds(round_trip).count();
   write_latency_sum += state.get_write_latency();
   peak_scheduling_delay = std::max(peak_scheduling_delay, state.get_scheduling_delay());
@@ -149,8 +158,13 @@ bool PeerMeasurement::has_slow_link() const {
 ComparisonVerdict judge_comparison(const Comparison& comparison, const std::string& local_host) {
   const PeerMeasurement& suspect = comparison.suspect;
   // Errors and silence have their own rules.
-  if (suspect.has_failed || (!suspect.has_slow_link() && !has_slow_device(suspect))) {
+  if (suspect.has_failed) {
     return {};
+  }
+  if (!has_slow_device(suspect) &&
+      (!suspect.has_slow_link() || suspect.late_probe_count < kMinLateProbeCount)) {
+    return {.is_conclusive =
+                kNegligibleDurationDivisor * suspect.late_duration < suspect.total_duration};
   }
   const Duration delay = suspect.compute_link_delay() + suspect.compute_device_latency();
   Slowness slowness;
