@@ -72,6 +72,17 @@ the former spans, the order by address and serial collection. One run had 0.23 c
 
 **The log's order saves a fifth of the device's reads, and the spans gained nothing here.** At this scale the budgets hold 1.4 s, and the saturated back thread delays destage, so no writer was steady.
 
+So saturation shortened the spans, which added to the work. Two changes followed: only budgets below 4 MiB keep their reserve under a queue, and a backlog's span takes half of the budget while
+a thread or a link is the limit. **They were not timed on a dedicated machine.**
+
+| | Served in `StormTest.FullHostKeepsItsRatesDuringCollection` (simulated; median) | Absorbed; stripe fill, in one overloaded run of the command above on a busy machine |
+|---|---|---|
+| 98acf307 | 0.85, of 32 seeds | |
+| Neither | 0.90, of 3 | 0.09; 0.47 |
+| The first | 0.91 | |
+| The second | 0.94 | |
+| **Both** | 0.94 | 0.17; 0.65 |
+
 ## Decisions
 
 | Question | Choice | Rejected |
@@ -88,9 +99,8 @@ the former spans, the order by address and serial collection. One run had 0.23 c
 |---|---|---|
 | Before | 2 of 32 | 5 of 32 |
 | 42% whenever the drives are not saturated | 6 of 8 | 9 of 16 |
-| **25% also while a queue delays a budget of less than 4 s** | 2 of 12 | 1 of 12 |
-
-So an overloaded `full-host` falls back to the former spans, and gains only while it keeps up. `StormTest.FullHostKeepsItsRatesDuringCollection` serves 0.90 of its load instead of 0.85 (medians of 12 and 32 seeds, simulated).
+| 25% also while a queue delays a budget of less than 4 s | 2 of 12 | 1 of 12 |
+| The same only below 4 MiB, and half of the budget for a backlog (see below) | 5 of 16 | 0 of 8 |
 
 **A second wrong guess:** that a stall finds the budget as it is when a span starts. A failed storage node stalls the commit, when the span's uncredited part and the writes during its destage
 are in the budget. My first rule thus broke the guarantee for budgets of 1.5 to 2.5 s, and `BudgetThatHoldsAStorageFailureCoversItAtTheEndOfASpan` fails with it. **`full-host` has 1.52 s at 60,000 paid IOPS, so it
@@ -112,7 +122,7 @@ A shard's log interleaves about 20 volumes, with a header page for each batch, s
 
 A trace of `bench/cliffs.py full-cluster` at 80% showed that the throttle was not the limit. The host's share of the free space left a budget of 5 MB, so a span had 165 blocks. Each made an undersized stripe,
 25 of them forced a checkpoint of 90 ms, and commits were spaced 50 ms apart meanwhile. A round of collection read for 20 ms and only then wrote for 20 ms. So spans now take half of such a budget, with the credit
-scaled down so that the dirty data has the same bound, and a round reads its next group of victims while it writes one. Spending the throttle's credit over time was not built: the remaining garbage swings between
+scaled down so that the dirty data has the same bound, and a round reads its next group of victims while it writes one. **Their effect was not timed on a dedicated machine**: on four shared CPUs, half-size drives gave 18% of the rate at 80% full and a write of 128 ms. Spending the throttle's credit over time was not built: the remaining garbage swings between
 −20,000 and 65,000 blocks within 100 ms there, because a round's own copies lower the allowance on drives of 1.5 GB.
 
 The collector no longer asks for the dead pages between live ones, since the client merges gaps of up to 8 pages itself. The fake store of `StripeCostTest` counts gaps of 2, as the collector did. With the client's 8,
@@ -129,4 +139,5 @@ would take the log beyond a quarter of the device, and shrink the read cache.
 - A salvage after the loss of both copies lacks up to 108 s of a busy volume's writes and 540 s of a light one's, instead of about 15 s.
 - A detach, a clone of a new snapshot and a failover have up to 1.8 spans to handle. A detach or a move takes a new lease, and so discards the stripes of a span in progress.
 - A steady writer's budget covers a shorter stall of a commit: 56% of it is free instead of 93%, but never less than the guaranteed 1.5 s take. Below 1.5 s there is no guarantee, and no such limit.
-- The cache device reads the gaps too.
+- The cache device reads the gaps too: 40% more bytes in a quarter of `full-host-large`.
+- Unexplained: `MoveUnderLoadTest.WritesOfMovedVolumeAndItsNeighboursContinue` has a gap of 146 or 367 ms in 2 of 20 seeds, against none of 32 before. Both seeds passed with the long spans alone, and one still misses without steady writers.
