@@ -100,7 +100,10 @@ a thread or a link is the limit. **They were not timed on a dedicated machine.**
 | Before | 2 of 32 | 5 of 32 |
 | 42% whenever the drives are not saturated | 6 of 8 | 9 of 16 |
 | 25% also while a queue delays a budget of less than 4 s | 2 of 12 | 1 of 12 |
-| The same only below 4 MiB, and half of the budget for a backlog (see below) | 5 of 16 | 0 of 8 |
+| The same only below 4 MiB, and half of the budget for a backlog (see below) | 5 of 16, later 7 of 12 | 0 of 8, later 3 of 12 |
+
+The later counts include other changes of the same day, and the cause of their rise is open. Of 16 seeds of `HostCpu`, 7 then missed with the third row, 2 without steady writers, 3 without them
+below 4 MiB, and 7 with every policy of this entry disabled.
 
 **A second wrong guess:** that a stall finds the budget as it is when a span starts. A failed storage node stalls the commit, when the span's uncredited part and the writes during its destage
 are in the budget. My first rule thus broke the guarantee for budgets of 1.5 to 2.5 s, and `BudgetThatHoldsAStorageFailureCoversItAtTheEndOfASpan` fails with it. **`full-host` has 1.52 s at 60,000 paid IOPS, so it
@@ -140,4 +143,4 @@ would take the log beyond a quarter of the device, and shrink the read cache.
 - A detach, a clone of a new snapshot and a failover have up to 1.8 spans to handle. A detach or a move takes a new lease, and so discards the stripes of a span in progress.
 - A steady writer's budget covers a shorter stall of a commit: 56% of it is free instead of 93%, but never less than the guaranteed 1.5 s take. Below 1.5 s there is no guarantee, and no such limit.
 - The cache device reads the gaps too: 40% more bytes in a quarter of `full-host-large`.
-- Unexplained: `MoveUnderLoadTest.WritesOfMovedVolumeAndItsNeighboursContinue` has a gap of 146 or 367 ms in 2 of 20 seeds, against none of 32 before. Both seeds passed with the long spans alone, and one still misses without steady writers.
+- Unexplained: `MoveUnderLoadTest.WritesOfMovedVolumeAndItsNeighboursContinue` has a gap of 146 or 367 ms in 2 of 20 seeds, against none of 32 before. Both seeds passed with the long spans alone, one still misses without steady writers, and none of 16 does with every policy of this entry disabled.
