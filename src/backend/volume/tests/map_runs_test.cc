@@ -141,6 +141,7 @@ TEST_F(MapRunsTest, MergeYieldsWithinTheRunsOfOneLeaf) {
   crash_and_reopen();
   constexpr std::uint64_t kEntryCount = 100'000;
   std::vector<Extent> extents;
+  extents.reserve(kEntryCount);
   for (std::uint64_t index = 0; index < kEntryCount; ++index) {
     extents.push_back({{kBlockCount + 2 * index, 1}});
   }
