@@ -30,8 +30,8 @@ MINIMA = {
     "one_volume_write_mb": 1500, "one_volume_read_mb": 2500, "all_volumes_write_mb": 2200,
     "all_volumes_read_mb": 3200, "cold_read_iops": 150_000, "paid_share_beside_scan": 0.99,
     "rate_share_at_60_percent": 0.5, "rate_share_at_80_percent": 0.25, "fill_at_stop": 0.9}
-# An idle volume merges its runs once they have a 64th of its live blocks, which include them.
-IDLE_MERGE_DIVISOR = 63
+# An idle volume merges its runs at a 64th of its live blocks, which include them. This exceeds it.
+IDLE_MERGE_DIVISOR = 60
 LIGHT_WRITES = {"requests_per_second": 5}
 # A light volume's longest dirty time and checkpoint interval pass twice.
 LIGHT_LOAD_SECONDS = 660
@@ -160,10 +160,10 @@ def measure_large_map(settings: Settings) -> Figures:
 
     The merge is the earliest, that of an idle volume. It takes 20 minutes.
     """
-    def measure_checkpoint(write_count: int, seed: int) -> tuple[float, float]:
+    def measure_checkpoint(write_count: int) -> tuple[float, float]:
         volume.attach()
         run_fio_job("--ioengine=nbd", f"--uri={volume.nbd_uri}", "--rw=randwrite", "--bs=4k",
-                    "--iodepth=32", f"--io_size={write_count * BLOCK_BYTES}", f"--randseed={seed}")
+                    "--iodepth=32", f"--io_size={write_count * BLOCK_BYTES}", "--randrepeat=0")
         volume.destage()
         first = loaded.wait_until_idle()
         release_volume(volume)  # This forces the checkpoint.
@@ -176,9 +176,10 @@ def measure_large_map(settings: Settings) -> Figures:
         volume = loaded.cluster.create_volume(size_bytes, paid_iops=20_000, is_encrypted=False)
         fill_with_zeroes(loaded, volume.attach(), size_bytes)
         release_volume(volume)
-        run_bytes, run_us = measure_checkpoint(round(30_000 * settings.scale), seed=1)
-        merge_bytes, merge_us = measure_checkpoint(
-            size_bytes // BLOCK_BYTES // IDLE_MERGE_DIVISOR, seed=2)
+        run_bytes, run_us = measure_checkpoint(round(30_000 * settings.scale))
+        merge_bytes, merge_us = measure_checkpoint(size_bytes // BLOCK_BYTES // IDLE_MERGE_DIVISOR)
+        if (used_bytes := volume.get_report()["used_bytes"]) != size_bytes:
+            raise RuntimeError(f"no merge was measured: {used_bytes=} exceeds {size_bytes=}")
     return {"checkpoint_bytes_per_write": round(run_bytes),
             "checkpoint_us_per_write": round(run_us, 1),
             "map_bytes_per_write": round(run_bytes + merge_bytes),

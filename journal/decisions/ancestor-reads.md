@@ -32,4 +32,4 @@ only while the dropped ancestor's own root is unreachable, and the simulated clu
 
 By CPU samples, the last row is 21, 33 and 35 µs, with the same share of the kernel in each: the reads of an image were batched less.
 
-The depth no longer matters. The rest is the path of any snapshot's read, which watches for a newer root.
+**The target of 1.5 is not shown**, and no run had an idle machine. The depth no longer matters. The rest is the path of any snapshot's read, which watches for a newer root.

@@ -47,6 +47,9 @@ On real processes, `bench/cliffs.py large-map --scale 0.125` (32 GiB and 3,750 w
 | The same at a 128th, the first limit | | 1,541 B, 6.2 µs |
 
 The scenario used to measure only the checkpoint at a detach. That would now leave the merge out, so it adds it.
+At the full 256 GiB, one run gave **208 B and 1.5 µs** for the checkpoint. Its second phase cost only 33 B a write, so it contained no merge, and its total is
+invalid. The probable cause is that fio repeated the first phase's offsets, which left the count at the very limit. The scenario now uses new offsets and a margin, and fails
+without a merge. So changed, it gave 231 B and 2.8 µs, and **852 B and 4.1 µs** with the merge, in one run at `--scale 0.2` (51 GiB). It was not repeated at full size.
 
 ## The limits
 
@@ -97,7 +100,7 @@ A checkpoint still writes the list of all live stripes, 22 bytes each, and visit
 ## Verification
 
 Commits, fences and the rule of deletion are unchanged: run pages are map pages, in stripes that the checkpoint lists. So no new model was checked.
-The two model tests force runs in three quarters of their seeds, and passed 4,000 new seeds each. The cluster's random scenarios force them in a third.
+The two model tests force runs in three quarters of their seeds, and passed 4,000 new seeds each. The cluster's random scenarios force them in a third, and passed 2,150 new seeds.
 On real processes, twelve rounds of scattered writes and discards with a detach after each, a snapshot and its clone read back right, and `volume check` passed.
 
 | Mutation | Fails in `MapRunsTest` | Model tests |
