@@ -68,6 +68,16 @@ Three alternating runs on a dedicated 32-core machine, with 120,000 offered. The
 Eight were too few, and **the rate did not change**. That version also probed every write, which cost the simulated host of `HostCpuWithReads` goodput: 0.889 of its peak
 against 0.916. With one probe in 5 ms it is 0.912.
 
+The final rule was measured in the same way, with `--duration 6` and `--warm-up 16` and without `--profile`, on a machine without AVX-512. Both rows are commit 95041e54.
+The second was also [compiled with a profile](compiler-optimization.md), which by itself changed nothing in another load.
+
+| Writers | Read misses, % | Served, thousands | Back threads, cores | Storage nodes, cores | Cache bytes for a byte |
+|---|---|---|---|---|---|
+| Limited to 2 | 54, 51, 58 | 105, 114, 112 | 1.99, 2.11, 2.48 | 10.1, 8.0, 8.2 | 2.34, 2.47, 2.29 |
+| **Up to 32 (kept)** | 26, 26, 28 | 114, 113, 107 | 2.01, 2.06, 2.14 | 7.6, 7.1, 7.0 | 2.74, 2.79, 2.62 |
+
+The misses halve, and the served rate stays within its range. No run sustained 120,000, and the p99 was seconds in all. The rule was not measured on a disk.
+
 ## Headers of 512 bytes
 
 They would take the cache bytes for a guest byte from 3.3 to about 2.7, and were not built.
@@ -77,4 +87,4 @@ They would take the cache bytes for a guest byte from 3.3 to about 2.7, and were
   units writes that page twice unless its buffer merges them, and drives with 4 KiB sectors cannot do it at all.
 - The emulated drive counts bytes, so it would show the gain whether or not a drive's wear falls. That needs a real drive's count of flash writes.
 
-Load shares the headers, so saturated shards are within the target of 2.6, though partly because their caches write less.
+Load shares the headers, so saturated shards have 2.6 to 2.8. **The target of 2.6 is missed.**

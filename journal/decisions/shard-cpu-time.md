@@ -112,7 +112,7 @@ Not built:
 | The kernel's TCP | 15 | Another transport for small mirror messages |
 | Device operations, of which about two thirds are commits | 8 | Sharing commits, which [added latency](commit-coalescing.md) |
 | Ciphers and checksums | 7 to 8 | Nothing known |
-| All other code | 16 to 18 | Profile-guided optimization |
+| All other code | 16 to 18 | Nothing known; [profile-guided optimization](compiler-optimization.md) gained nothing |
 
 In `full-host-large`, destage also reads each record from the log by itself, because a round is ordered by
 address. Those reads and the guests' were three quarters as many as all device writes in one overloaded run. Up to 128 are
