@@ -16,6 +16,7 @@ constexpr int kMaxRoundCount = 3;
 constexpr Duration kProbePause = 2ms;
 constexpr int kLargeProbeInterval = 10;
 constexpr std::size_t kLargeProbeBytes = 16 * kKiB;
+constexpr std::size_t kBurstProbeBytes = 512 * kKiB;
 
 // A link is slow if probes with at least this round trip take a quarter of the time. Below a tenth,
 // further rounds are not worth their probes.
@@ -94,7 +95,7 @@ std::optional<Slowness> describe_shared_slowness(const Comparison& comparison,
                       hosts.size() == 1 ? " and " + suspect.host : "")};
 }
 
-Future<> measure_peer(PeerContext& context, RpcClient& client, Peer& peer,
+Future<> measure_peer(PeerContext& context, RpcClient& client, Peer& peer, std::size_t large_bytes,
                       PeerMeasurement& measurement) {
   EventLoop& loop = context.loop;
   const TimePoint start_time = loop.get_time();
@@ -106,7 +107,7 @@ Future<> measure_peer(PeerContext& context, RpcClient& client, Peer& peer,
   while (is_connected && loop.get_time() < end_time) {
     const TimePoint send_time = loop.get_time();
     const bool is_large = measurement.probe_count % kLargeProbeInterval == 0;
-    const std::size_t payload_bytes = is_large ? kLargeProbeBytes : 0;
+    const std::size_t payload_bytes = is_large ? large_bytes : 0;
     options.timeout = end_time - send_time + kLateRoundTrip;
     const bool is_answered =
         co_await exchange_heartbeat(context, client, peer, options, payload_bytes);
@@ -193,20 +194,35 @@ Future<std::optional<Slowness>> compare_peers(PeerContext& context, Peer& suspec
                                               std::vector<Peer*> candidates) {
   COUNT_PROBE("mirror.peers_compared");
   RpcClient client(context.loop, context.rpc_client.get_network());
-  Comparison comparison{create_measurement(suspect), create_measurement(other_copy), {}};
+  Comparison empty_comparison{create_measurement(suspect), create_measurement(other_copy), {}};
   for (const Peer* candidate : candidates) {
-    comparison.candidates.push_back(create_measurement(*candidate));
+    empty_comparison.candidates.push_back(create_measurement(*candidate));
   }
+  Comparison comparison = empty_comparison;
+  std::size_t large_bytes = kLargeProbeBytes;
   for (int round_count = 1;; ++round_count) {
+    const TimePoint start_time = context.loop.get_time();
     std::vector<Future<>> probes;
-    probes.push_back(measure_peer(context, client, suspect, comparison.suspect));
-    probes.push_back(measure_peer(context, client, other_copy, comparison.other_copy));
+    probes.push_back(measure_peer(context, client, suspect, large_bytes, comparison.suspect));
+    probes.push_back(
+        measure_peer(context, client, other_copy, kLargeProbeBytes, comparison.other_copy));
     for (std::size_t index = 0; index < candidates.size(); ++index) {
-      probes.push_back(
-          measure_peer(context, client, *candidates[index], comparison.candidates[index]));
+      probes.push_back(measure_peer(context, client, *candidates[index], large_bytes,
+                                    comparison.candidates[index]));
     }
     for (Future<>& probe : probes) {
       co_await probe;
+    }
+    // A link that drops what exceeds a rate has no queue, so only bursts like the records show it.
+    // The timely probes also show that the links have room for those.
+    if (round_count == 1 && large_bytes == kLargeProbeBytes && !comparison.suspect.has_failed &&
+        !comparison.suspect.has_slow_link() && !has_slow_device(comparison.suspect) &&
+        suspect.state.get_long_gap_time() >= start_time) {
+      COUNT_PROBE("mirror.peers_compared_with_bursts");
+      large_bytes = kBurstProbeBytes;
+      comparison = empty_comparison;
+      round_count = 0;
+      continue;
     }
     ComparisonVerdict verdict = judge_comparison(comparison, context.local_host);
     if (verdict.is_conclusive || round_count == kMaxRoundCount) {

@@ -53,7 +53,7 @@ struct ComparisonVerdict {
 // It performs no I/O.
 ComparisonVerdict judge_comparison(const Comparison& comparison, const std::string& local_host);
 
-// Takes one to three seconds, on connections of its own. The peers outlive the result.
+// Takes one to four seconds, on connections of its own. The peers outlive the result.
 Future<std::optional<Slowness>> compare_peers(PeerContext& context, Peer& suspect, Peer& other_copy,
                                               std::vector<Peer*> candidates);
 

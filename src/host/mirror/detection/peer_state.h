@@ -53,7 +53,9 @@ class PeerState {
     record_response(now);
     end_device_stall(now);
     if (send_time >= recovery_time_) {
-      acknowledgement_gap_.record_sample(now - std::max(send_time, acknowledgement_time_), now);
+      const Duration gap = now - std::max(send_time, acknowledgement_time_);
+      acknowledgement_gap_.record_sample(gap, now);
+      long_gap_time_ = gap >= kMinLagDuration ? now : long_gap_time_;
     }
     acknowledgement_time_ = now;
   }
@@ -85,6 +87,8 @@ class PeerState {
   }
   TimePoint get_response_time() const { return response_time_; }
   TimePoint get_acknowledgement_time() const { return acknowledgement_time_; }
+  // When an acknowledgement last ended a wait as long as a retransmission timeout.
+  TimePoint get_long_gap_time() const { return long_gap_time_; }
   // When the device was last seen to work on a queue, which may be of other hosts' records.
   TimePoint get_backlog_time() const { return backlog_time_; }
   // These three are of the latest report.
@@ -134,6 +138,7 @@ class PeerState {
   TimePoint response_time_ = TimePoint::min();
   TimePoint recovery_time_ = TimePoint::min();  // The end of the latest confirmed silence.
   TimePoint acknowledgement_time_ = TimePoint::min();
+  TimePoint long_gap_time_ = TimePoint::min();
   RecentPeak round_trip_{std::chrono::seconds(1)};
   // The round trips that a later request has met again, so that a single delay is none of them.
   RecentPeak repeated_round_trip_{std::chrono::seconds(1)};
