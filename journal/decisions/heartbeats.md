@@ -40,6 +40,11 @@ the early renewal. The deadline of an inspection and the seal for a missing witn
   later request meets again counts, and only twice.
 - **No verdict for a shard that hears no partner.** After the loss of the third rack, a paused mirror would have stalled writes for
   3 s, although its own rack had a replacement. A manager's answer now suffices.
+- **Probes of at most 16 KiB.** An independent tester (a model) put a mirror behind a policer of 2 or 10 MB/s. The probes fitted that rate
+  while the records waited in TCP's timeouts, so it was never replaced. Bursts of 512 KiB now follow, and it is replaced after about 3 s. The
+  earlier detector took 190 ms. Counting the records' waits instead was rejected without a run: a policer at the owner causes the same.
+- **Overtaken writes as the sign of a varying latency.** They are too rare for one second of probes: 2 of 12 seeds took 3 s. Such a device
+  has a backlog in 35 to 68% of the probes, so only one in 80% of them now prolongs the comparison.
 - **Any backlog excused a device.** A slow device causes one at each end of a segment, so its replacement took 3 s instead of 1.
 - **The inspection's deadline was overlooked.** With 2% loss no fragment was sealed, but `status` still showed data with
   one copy. A sealed copy is now awaited until it is silent.

@@ -49,6 +49,11 @@ bool has_device_queue(const PeerMeasurement& peer) {
          peer.overtaken_write_count < kMinOvertakenWriteCount;
 }
 
+// A device whose latency varies has a backlog for about half of the time.
+bool has_standing_queue(const PeerMeasurement& peer) {
+  return has_device_queue(peer) && 5 * peer.backlog_probe_count >= 4 * peer.probe_count;
+}
+
 // Moving the local copy doubles the load of the link, so a busy local device has a higher limit.
 bool has_slow_device(const PeerMeasurement& peer) {
   const Duration limit =
@@ -186,7 +191,7 @@ ComparisonVerdict judge_comparison(const Comparison& comparison, const std::stri
       fmt::format("{}, at least {} times the delay of {}", describe_slow_resource(suspect),
                   kFasterFactor, fmt::join(slowness.faster_hosts, " and "));
   const bool is_loaded =
-      is_short_of_cpu(suspect) || (has_slow_device(suspect) && has_device_queue(suspect));
+      is_short_of_cpu(suspect) || (has_slow_device(suspect) && has_standing_queue(suspect));
   return {std::move(slowness), is_far_slower && !is_loaded};
 }
 
