@@ -43,6 +43,7 @@ the early renewal. The deadline of an inspection and the seal for a missing witn
 - **Probes of at most 16 KiB.** An independent tester (a model) put a mirror behind a policer of 2 or 10 MB/s. The probes fitted that rate
   while the records waited in TCP's timeouts, so it was never replaced. Bursts of 512 KiB now follow, and it is replaced after about 3 s. The
   earlier detector took 190 ms. Counting the records' waits instead was rejected without a run: a policer at the owner causes the same.
+- **Reports without an age.** Before finalization a former mirror counted as slow for ever, as the same tester found. A report now counts for 1 s.
 - **Overtaken writes as the sign of a varying latency.** They are too rare for one second of probes: 2 of 12 seeds took 3 s. Such a device
   has a backlog in 35 to 68% of the probes, so only one in 80% of them now prolongs the comparison.
 - **Any backlog excused a device.** A slow device causes one at each end of a segment, so its replacement took 3 s instead of 1.

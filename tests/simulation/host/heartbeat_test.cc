@@ -335,6 +335,19 @@ TEST_F(HeartbeatTest, HungDeviceIsReplacedWithoutHeartbeatsBeforeTheUpgradeIsFin
   EXPECT_EQ(count_events("mirror.stalled_device_detected"), 0U);
 }
 
+TEST_F(HeartbeatTest, HostWhoseDeviceHasRecoveredIsACandidateBeforeTheUpgradeIsFinalized) {
+  options.is_finalized = false;
+  start_hosts(3, 3);
+  for (int round = 0; round < 2; ++round) {
+    SimulatedNode& slow_host = find_current_mirror();
+    set_device_latency(slow_host, 60ms);
+    write_serially(5s);
+    EXPECT_NE(&find_current_mirror(), &slow_host) << "round=" << round;
+    slow_host.devices.front()->get_options() = {};
+    write_serially(15s);
+  }
+}
+
 TEST_F(HeartbeatTest, PausedMirrorIsReplacedByPingsBeforeTheUpgradeIsFinalized) {
   options.is_finalized = false;
   start_hosts(3, 3);

@@ -137,6 +137,10 @@ void PeerMeasurement::record_probe(Duration round_trip, const PeerState& state, 
     ++late_probe_count;
   }
   squared_round_trip_sum_s += Seconds(round_trip).count() * Seconds(round_trip).count();
+  // A ping has no report, and a former mirror's last one may be of a slowness that has ended.
+  if (now > state.get_report_time() + kRoundDuration) {
+    return;
+  }
   write_latency_sum += state.get_write_latency();
   peak_scheduling_delay = std::max(peak_scheduling_delay, state.get_scheduling_delay());
   const TimePoint backlog_end_time =

@@ -38,6 +38,7 @@ void PeerState::record_round_trip(const RoundTrip& start, TimePoint now) {
 }
 
 void PeerState::record_load(const proto::CopyLoad& load, TimePoint now) {
+  report_time_ = now;
   scheduling_delay_ = load.scheduling_delay_us() * 1us;
   // An idle device repeats its last latency, which is no new sample.
   if (const Duration latency = load.write_latency_us() * 1us;

@@ -91,7 +91,8 @@ class PeerState {
   TimePoint get_long_gap_time() const { return long_gap_time_; }
   // When the device was last seen to work on a queue, which may be of other hosts' records.
   TimePoint get_backlog_time() const { return backlog_time_; }
-  // These three are of the latest report.
+  // These four are of the latest report.
+  TimePoint get_report_time() const { return report_time_; }
   Duration get_scheduling_delay() const { return scheduling_delay_; }
   Duration get_write_latency() const { return write_latency_; }
   std::optional<std::uint32_t> find_overtaken_write_count() const { return overtaken_write_count_; }
@@ -147,6 +148,7 @@ class PeerState {
   ObservedDuration device_stall_;
   // Of the latest heartbeat, if that showed pending records.
   std::optional<std::uint64_t> stalled_append_count_;
+  TimePoint report_time_ = TimePoint::min();
   Duration scheduling_delay_{};
   Duration write_latency_{};
   TimePoint backlog_time_ = TimePoint::min();
