@@ -44,6 +44,9 @@ the early renewal. The deadline of an inspection and the seal for a missing witn
   while the records waited in TCP's timeouts, so it was never replaced. Bursts of 512 KiB now follow, and it is replaced after about 3 s. The
   earlier detector took 190 ms. Counting the records' waits instead was rejected without a run: a policer at the owner causes the same.
 - **Reports without an age.** Before finalization a former mirror counted as slow for ever, as the same tester found. A report now counts for 1 s.
+- **An old tie in the choice of copies,** also from that tester: a hung local device ranked before a host that had failed earlier and
+  recovered, which stalled writes for 3.3 s. A host that fails now ranks last. That exposed a livelock: if only one
+  device was fast, each other one counted as stalled, and 85 fragments in a row committed nothing. The timeout of a device therefore backs off too.
 - **Overtaken writes as the sign of a varying latency.** They are too rare for one second of probes: 2 of 12 seeds took 3 s. Such a device
   has a backlog in 35 to 68% of the probes, so only one in 80% of them now prolongs the comparison.
 - **Any backlog excused a device.** A slow device causes one at each end of a segment, so its replacement took 3 s instead of 1.
@@ -97,6 +100,10 @@ timeout of TCP, which caused most false seals.
 On full links, a paused mirror's volumes had a new fragment after 243 to 420 ms, against 369 to 1,089 before and a target of 200.
 The heartbeats bypass this host's queues, but not the first-in, first-out queue of the link, and the seal itself needs three
 round trips through it. Marking the control connections with DSCP, for switches that honour it, is untried.
+
+With the owner's link at 20 Mbit/s and a queue of 200 ms, the same tester measured 1.1 to 1.8 s, against 0.5 to 0.8 before. The timeout is two
+round trips there, and the silence went unconfirmed 12 to 15 times. A likely cause is that the other partners' connections need a handshake
+first, and that the manager is asked only afterwards.
 
 By the rules, an idle candidate looks faster than a mirror whose link one volume fills. If every partner's link is slower than the
 owner's, that volume therefore moves about once a minute. This was not run.

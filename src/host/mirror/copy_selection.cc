@@ -18,7 +18,8 @@ constexpr std::size_t kMaxFullComparisonCount = 8;
 constexpr std::size_t kSampleSize = 3;
 
 struct Candidate {
-  std::tuple<bool, bool, bool, bool, bool, bool> penalties;  // The most important one is first.
+  std::tuple<bool, bool, bool, bool, bool, bool, bool>
+      penalties;  // The most important one is first.
   std::uint64_t random_key = 0;
   std::size_t sample_index = 0;  // Loads are compared only within a sample.
   std::uint64_t load_iops = 0;
@@ -45,7 +46,8 @@ std::vector<std::string> rank_hosts(const CopyClient& client, const CopySelectio
         Sequence{report.body.trim_sequence()} <= selection.destaged_sequence) {
       const std::uint64_t random_key = client.get_loop().generate_random();
       candidates.push_back(
-          {.penalties = {selection.avoided_hosts.contains(host), report.body.is_full(),
+          {.penalties = {selection.suspect_hosts.contains(host),
+                         selection.avoided_hosts.contains(host), report.body.is_full(),
                          is_draining_mirror(client, host),
                          client.get_peer_monitor().is_avoided(client.get_peer(host)),
                          host != client.get_local_host(),

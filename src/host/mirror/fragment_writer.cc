@@ -27,6 +27,9 @@ constexpr Duration kBacklogMemory = milliseconds(500);
 constexpr Duration kMaxLinkQueueTimeout = milliseconds(3500);
 // For two devices that complete nothing, or a copy that answers heartbeats but receives no record.
 constexpr Duration kUnexplainedStallTimeout = std::chrono::seconds(1);
+constexpr unsigned kMaxUnexplainedExponent = 4;
+// From this many fragments without a commit, no partner is likely to have a faster device.
+constexpr unsigned kMinSlowDeviceExponent = 4;
 // A renewal that is this late starts heartbeats.
 constexpr Duration kLateRenewalDelay = milliseconds(100);
 // Without a record, only the lease depends on a copy, and it lasts longer.
@@ -281,7 +284,10 @@ TimePoint FragmentWriter::get_progress_time(std::size_t copy_index) const {
 
 Duration FragmentWriter::get_unexplained_stall_timeout() const {
   const bool has_committed = last_commit_time_ != TimePoint();
-  return kUnexplainedStallTimeout * (1U << (has_committed ? 0 : options_.initial_backoff_exponent));
+  return kUnexplainedStallTimeout *
+         (1U << (has_committed
+                     ? 0
+                     : std::min(options_.initial_backoff_exponent, kMaxUnexplainedExponent)));
 }
 
 // It allows for two retransmission timeouts of TCP, and for the queues that records have met.
@@ -306,9 +312,17 @@ Duration FragmentWriter::compute_device_timeout(std::size_t copy_index, TimePoin
         std::min(other_latency, std::max(*time - pending_.front().send_time,
                                          kStallLatencyFactor * peer.get_peak_device_latency(now)));
   }
+  Duration slow_timeout = kStallLatencyFactor * other_latency;
+  if (const unsigned exponent = options_.initial_backoff_exponent;
+      exponent >= kMinSlowDeviceExponent) {
+    slow_timeout = std::max(
+        slow_timeout, last_commit_time_ == TimePoint()
+                          ? kUnexplainedStallTimeout * (1U << (exponent - kMinSlowDeviceExponent))
+                          : kStallLatencyFactor * peer.get_peak_device_latency(now));
+  }
   const bool has_queue = now < peer.get_backlog_time() + kBacklogMemory + queue_timeout;
   return std::max({peer.get_silence_timeout(now), has_queue ? queue_timeout : Duration(),
-                   std::min(kStallLatencyFactor * other_latency, kMaxSlowDeviceTimeout),
+                   std::min(slow_timeout, kMaxSlowDeviceTimeout),
                    is_shared ? get_unexplained_stall_timeout() : Duration()});
 }
 

@@ -17,7 +17,7 @@
 namespace twinblk {
 
 struct FragmentWriterOptions {
-  // Until the first commit, the timeout for a stall without a known cause is doubled this often.
+  // The number of preceding fragments that committed nothing. It extends the timeouts of stalls.
   unsigned initial_backoff_exponent = 0;
   // Sets the paid rate, weight, activity, dirty bytes and committed sequence of a request whose
   // is_local is set.

@@ -20,6 +20,7 @@ constexpr Duration kRetryInterval = milliseconds(50);
 constexpr Duration kMaxRetryInterval = milliseconds(400);
 constexpr Duration kShortFragmentLifetime = seconds(2);
 constexpr unsigned kMaxBackoffExponent = 4;
+constexpr unsigned kMaxUncommittedBackoffExponent = 8;
 constexpr Duration kReplacementReportDuration = seconds(60);
 constexpr Duration kFailureMemory = seconds(10);
 // How long a fragment stays on two other hosts before this host's device is tried again. Most
@@ -364,16 +365,16 @@ void FragmentSupervisor::record_failure(const std::set<std::string>& suspects) {
   for (const std::string& host : suspects) {
     failure_times_.try_emplace(host, now);
   }
-  const auto count_if_repeated = [](bool is_repeated, unsigned& count) {
-    count = is_repeated ? std::min(count + 1, kMaxBackoffExponent) : 0;
+  const auto count_if_repeated = [](bool is_repeated, unsigned& count, unsigned max_count) {
+    count = is_repeated ? std::min(count + 1, max_count) : 0;
   };
   // Each seal sends the records again, so none commits until the timeout exceeds the latency.
   count_if_repeated(writer_->find_oldest_progress() && writer_->is_only_delayed() &&
                         index_.get_committed_sequence() < writer_first_sequence_,
-                    uncommitted_fragment_count_);
+                    uncommitted_fragment_count_, kMaxUncommittedBackoffExponent);
   count_if_repeated(
       !problem.empty() && now - open_time_ < kShortFragmentLifetime * (1 + short_fragment_count_),
-      short_fragment_count_);
+      short_fragment_count_, kMaxBackoffExponent);
 }
 
 void FragmentSupervisor::start_writer(const proto::Fragment& fragment) {

@@ -212,6 +212,25 @@ TEST_F(HeartbeatTest, HungDeviceThatAnswersHeartbeatsStallsAWriteForLessThan200M
   EXPECT_EQ(count_events("mirror.silent_copy_detected"), 0U);
 }
 
+TEST_F(HeartbeatTest, MirrorThatHasRecoveredReplacesAHungLocalDevice) {
+  start_hosts(3, 3);
+  cluster->set_paused(*mirror, true);
+  ASSERT_OK(write_block(*owner, 0, 2));
+  cluster->set_paused(*mirror, false);
+  write_serially(3s);
+  set_device_latency(*owner, 1h);
+  EXPECT_LT(measure_write() / 1ms, 250);
+}
+
+TEST_F(HeartbeatTest, WritesCompleteAlthoughTheDevicesOfAllPartnersTakeSeconds) {
+  start_hosts(18, 9);
+  for (SimulatedNode* host : cluster->list_nodes(NodeType::kHost)) {
+    set_device_latency(*host, host == owner ? 100us : 2500ms);
+  }
+  EXPECT_LT(measure_write() / 1s, 19);
+  EXPECT_LT(measure_write() / 1ms, 2600);
+}
+
 TEST_F(HeartbeatTest, MirrorWithASlowLinkIsReplacedOnceAndNamed) {
   start_hosts(3, 3);
   cluster->get_fabric().set_extra_latency(mirror->name, 10ms);
