@@ -16,6 +16,7 @@ constexpr int kMaxRoundCount = 3;
 constexpr Duration kProbePause = 2ms;
 constexpr int kLargeProbeInterval = 10;
 constexpr std::size_t kLargeProbeBytes = 16 * kKiB;
+constexpr std::size_t kBurstProbeBytes = 512 * kKiB;
 
 // A link is slow if probes with at least this round trip take a quarter of the time. Below a tenth,
 // further rounds are not worth their probes.
@@ -46,6 +47,11 @@ bool is_short_of_cpu(const PeerMeasurement& peer) {
 bool has_device_queue(const PeerMeasurement& peer) {
   return 2 * peer.backlog_probe_count >= peer.probe_count &&
          peer.overtaken_write_count < kMinOvertakenWriteCount;
+}
+
+// A device whose latency varies has a backlog for about half of the time.
+bool has_standing_queue(const PeerMeasurement& peer) {
+  return has_device_queue(peer) && 5 * peer.backlog_probe_count >= 4 * peer.probe_count;
 }
 
 // Moving the local copy doubles the load of the link, so a busy local device has a higher limit.
@@ -94,7 +100,7 @@ std::optional<Slowness> describe_shared_slowness(const Comparison& comparison,
                       hosts.size() == 1 ? " and " + suspect.host : "")};
 }
 
-Future<> measure_peer(PeerContext& context, RpcClient& client, Peer& peer,
+Future<> measure_peer(PeerContext& context, RpcClient& client, Peer& peer, std::size_t large_bytes,
                       PeerMeasurement& measurement) {
   EventLoop& loop = context.loop;
   const TimePoint start_time = loop.get_time();
@@ -106,7 +112,7 @@ Future<> measure_peer(PeerContext& context, RpcClient& client, Peer& peer,
   while (is_connected && loop.get_time() < end_time) {
     const TimePoint send_time = loop.get_time();
     const bool is_large = measurement.probe_count % kLargeProbeInterval == 0;
-    const std::size_t payload_bytes = is_large ? kLargeProbeBytes : 0;
+    const std::size_t payload_bytes = is_large ? large_bytes : 0;
     options.timeout = end_time - send_time + kLateRoundTrip;
     const bool is_answered =
         co_await exchange_heartbeat(context, client, peer, options, payload_bytes);
@@ -131,6 +137,10 @@ void PeerMeasurement::record_probe(Duration round_trip, const PeerState& state, 
     ++late_probe_count;
   }
   squared_round_trip_sum_s += Seconds(round_trip).count() * Seconds(round_trip).count();
+  // A ping has no report, and a former mirror's last one may be of a slowness that has ended.
+  if (now > state.get_report_time() + kRoundDuration) {
+    return;
+  }
   write_latency_sum += state.get_write_latency();
   peak_scheduling_delay = std::max(peak_scheduling_delay, state.get_scheduling_delay());
   const TimePoint backlog_end_time =
@@ -185,7 +195,7 @@ ComparisonVerdict judge_comparison(const Comparison& comparison, const std::stri
       fmt::format("{}, at least {} times the delay of {}", describe_slow_resource(suspect),
                   kFasterFactor, fmt::join(slowness.faster_hosts, " and "));
   const bool is_loaded =
-      is_short_of_cpu(suspect) || (has_slow_device(suspect) && has_device_queue(suspect));
+      is_short_of_cpu(suspect) || (has_slow_device(suspect) && has_standing_queue(suspect));
   return {std::move(slowness), is_far_slower && !is_loaded};
 }
 
@@ -193,20 +203,35 @@ Future<std::optional<Slowness>> compare_peers(PeerContext& context, Peer& suspec
                                               std::vector<Peer*> candidates) {
   COUNT_PROBE("mirror.peers_compared");
   RpcClient client(context.loop, context.rpc_client.get_network());
-  Comparison comparison{create_measurement(suspect), create_measurement(other_copy), {}};
+  Comparison empty_comparison{create_measurement(suspect), create_measurement(other_copy), {}};
   for (const Peer* candidate : candidates) {
-    comparison.candidates.push_back(create_measurement(*candidate));
+    empty_comparison.candidates.push_back(create_measurement(*candidate));
   }
+  Comparison comparison = empty_comparison;
+  std::size_t large_bytes = kLargeProbeBytes;
   for (int round_count = 1;; ++round_count) {
+    const TimePoint start_time = context.loop.get_time();
     std::vector<Future<>> probes;
-    probes.push_back(measure_peer(context, client, suspect, comparison.suspect));
-    probes.push_back(measure_peer(context, client, other_copy, comparison.other_copy));
+    probes.push_back(measure_peer(context, client, suspect, large_bytes, comparison.suspect));
+    probes.push_back(
+        measure_peer(context, client, other_copy, kLargeProbeBytes, comparison.other_copy));
     for (std::size_t index = 0; index < candidates.size(); ++index) {
-      probes.push_back(
-          measure_peer(context, client, *candidates[index], comparison.candidates[index]));
+      probes.push_back(measure_peer(context, client, *candidates[index], large_bytes,
+                                    comparison.candidates[index]));
     }
     for (Future<>& probe : probes) {
       co_await probe;
+    }
+    // A link that drops what exceeds a rate has no queue, so only bursts like the records show it.
+    // The timely probes also show that the links have room for those.
+    if (round_count == 1 && large_bytes == kLargeProbeBytes && !comparison.suspect.has_failed &&
+        !comparison.suspect.has_slow_link() && !has_slow_device(comparison.suspect) &&
+        suspect.state.get_long_gap_time() >= start_time) {
+      COUNT_PROBE("mirror.peers_compared_with_bursts");
+      large_bytes = kBurstProbeBytes;
+      comparison = empty_comparison;
+      round_count = 0;
+      continue;
     }
     ComparisonVerdict verdict = judge_comparison(comparison, context.local_host);
     if (verdict.is_conclusive || round_count == kMaxRoundCount) {
