@@ -424,3 +424,48 @@ Shorter commands ([command-latency.md](command-latency.md)) exposed these tests,
 | `LiftedVolumeDoesNotWaitForADrainedWitness` | The witness, which should have no commit mark, was by chance also that of the first volume | That host becomes the owner |
 | `StorageNodeCanBeSwitchedOffAfterRemoval` | The members confirm a group's last version shortly after the removal. With 98acf307 it failed too, for 6 of 43 start times | It reads the status after 1 s, which is 14 s before any replacement |
 | `CutThatANewHolderHasPassedIsNotUsed` | The new host's backend client could choose the paused manager, and the cut's call then timed out before the tested check. With 98acf307 it failed for 3 of 8 seeds | That manager refuses the host's connections. 12 of 12 seeds reach the check |
+
+## Review of the changes after 98acf307
+
+A second reader (a model) that wrote none of these changes read them. It built nothing, and ran four rate scenarios of cd43a031 with 32 seeds. No earlier row of the rate baseline changed.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| The sanitizer build in `scripts/test` | **Weaker** | It runs half of the random seeds or fewer, and omits 13 rate scenarios ([ci-time](ci-time.md)). The release build runs all |
+| `OverloadedCpuSealsNothing` | **Weaker**, accepted | It forbade a seal for 5 s, and its successor for 3 s, since a slow mirror now moves. That one counts the moves exactly, and another forbids a seal for 10 s when all hosts are slow |
+| `OverloadedCacheDeviceSealsNothing` | Unchanged | It passes only because it ends before the move at 3 s |
+| `delay_copy_steadily` | Broader, but rarer for devices | Only a third of these faults slow a device. The seeds must still reach `mirror.slow_copy_detected`, and six more probes |
+| `BackendCapacityIsThatOfTheSaturatedDevices` | As strict | The limit is the same, and the former writer rarely saturated a drive. It no longer covers writes, which `ReportedCapacityIsNear*` does |
+| `RestartCompletesAlthough*` | Stricter | Its limit fell from 90 to 75 s. It no longer notices a fix |
+| `StorageNodeCanBeSwitchedOffAfterRemoval` | **Slightly weaker**, accepted | It allows a problem in `status` for 1 s after the removal, which 98acf307 had too |
+| The other four tests of the preceding table | As strict | Their setups now establish what their assertions need |
+| `StripeCostTest`'s fake store | As strict | It counts the gaps that the collector used to read. The real client reads larger ones, so the test understates device bytes by up to a sixth, as before |
+| The two model tests of volumes | As strict for data | They compare the usage only after a forced merge. `MapRunsTest` bounds the error before it |
+| The backup tests of damaged objects | Unchanged, but **they show less** | The fake store's fingerprint reveals their damage. Damage that a store hides can now reach new backups for seven days, as the changelog says |
+| `ReleasedVolumeTest`, `ReleaseCollectsToTheIdleAllowance`, `DetachCollectsTheGarbage` | Stricter | Every release collects again |
+| Two expected failures of `slow_cache_device_test.cc` | Stricter | They are assertions |
+| Two cases of `StripeDestageTest` | As strict | They write more to start a span |
+| All others | As strict or stricter | |
+
+Some new tests were relaxed while their features were developed, and their commits give no reason.
+
+| Test | Change | Now untested |
+|---|---|---|
+| `ReadMissesThatDoNotFit*` (bfb72c0a) | Its writer pays for 30 times its load, and a mean replaced the worst window | A writer at its paid rate beside a saturated ingress |
+| `LongerRouteIsNotTakenForAQueue` (25b505f8) | A mean of 0.95 replaced a worst window of 0.9 | That window |
+| `BystandersKeepTheirRatesDuringRemirroring` | The bystanders pay for 400 IOPS instead of 1,200, and re-mirroring may take 30 s instead of 12 | Re-mirroring beside that higher load |
+| `ProblemThatOnlyTheHostKnowsIsReported` (c8eb6815) | An unwritable journal replaced a stalled read | A stalled request in a summary. By reading, it is reported |
+| `B10ReadOutlivesAnAncestor*` (45c85cc3) | Its managers keep running when a storage node fails | That read without a manager |
+
+The general random and rate scenarios have neither time-limited long spans nor backend work on a shard. `LongSpanFaultTest` and `test_back_threads.py` are the fault tests that name them.
+
+**Two figures became worse by less than the rate tests' threshold.** Their cause is open.
+
+| Figure | Seeds of 32 that miss, in the baseline | In cd43a031 |
+|---|---|---|
+| `OverloadTest/HostCpu`, the small volumes' worst window | 2 | **10**. The median fell from 0.927 to 0.915 |
+| `GoodputReturnsAfterFaults/22`, the large volume's window afterwards | 1 | **5**. The small volumes' misses fell from 31 to 8 |
+
+**Promises.** No invariant is weaker than at 38b6b234. The guarantees' exceptions of 1.2 s, of 19 s and for a storage failure without a manager were known issues there.
+Three stalls are longer than there, and exceed the guarantees' 200 ms: a path that passes only heartbeats, a hung device before finalization, and a pause behind long round trips.
+The first two can also exceed the 1.2 s after repeated failures. The known issues now list them.
