@@ -61,8 +61,13 @@ class ScheduledRun {
       return get_snapshot_name(backup.name) < newest_name || is_future_time(backup.time, now_);
     }));
     // An interrupted run may have left garbage.
-    RETURN_IF_ERROR(collect_garbage(repository_, group_entry_));
-    return prune_backups(newest_name);
+    Status collection = collect_garbage(repository_, group_entry_).get_status();
+    if (!collection.is_ok() && !is_damage(collection)) {
+      return collection;
+    }
+    // The prune may delete the damaged backup, and then collects again.
+    RETURN_IF_ERROR(prune_backups(newest_name));
+    return report_.pruned_count > 0 ? Status() : collection;
   }
 
  private:

@@ -242,6 +242,22 @@ TEST_F(ScheduledBackupTest, DamagedNewestBackupIsStoredAgainBeforeThePrune) {
   EXPECT_THAT(check_complete_backups(), testing::ElementsAre(HasSubstr("T010000Z")));
 }
 
+TEST_F(ScheduledBackupTest, BackupWithADamagedIndexIsPrunedWhenItExpires) {
+  schedule_.retention.last_count = 2;
+  run_for(3 * kHourSeconds);
+  const std::set<std::string> pack_keys = list_pack_keys(report_.creations.at(0).manifest.name());
+  for (auto& [key, value] : store_.objects) {
+    if (key.starts_with("data/") && !pack_keys.contains(key)) {
+      ++value.back();
+    }
+  }
+  for (int count = 0; count < 4; ++count, now_ += kHourSeconds) {
+    std::ignore = run_schedule();
+  }
+  ASSERT_EQ(run_schedule().get_message(), "ok");
+  EXPECT_THAT(check_complete_backups(), SizeIs(2));
+}
+
 TEST_F(ScheduledBackupTest, SecondProcessAtAnyRequestLeavesTheNewestBackup) {
   schedule_.retention.last_count = 1;
   run_for(kHourSeconds);

@@ -61,9 +61,9 @@ std::vector<int> count_shard_volumes(std::uint32_t shard_count, std::uint32_t vo
 }
 
 TEST(ThreadAssignmentTest, ShardsShareOnlyTheExcessOfAFullThread) {
-  EXPECT_EQ(count_shard_volumes(3, 48), (std::vector{0, 0, 0}));
-  EXPECT_EQ(count_shard_volumes(3, 60), (std::vector{3, 3, 3}));
-  EXPECT_EQ(count_shard_volumes(3, 120), (std::vector{18, 18, 18}));
+  EXPECT_EQ(count_shard_volumes(3, 64), (std::vector{0, 0, 0}));
+  EXPECT_EQ(count_shard_volumes(3, 76), (std::vector{3, 3, 3}));
+  EXPECT_EQ(count_shard_volumes(3, 120), (std::vector{14, 14, 14}));
 }
 
 TEST(ThreadAssignmentTest, ShardThatIsBusierThanTheThreadGetsNoBackendWork) {
@@ -72,8 +72,8 @@ TEST(ThreadAssignmentTest, ShardThatIsBusierThanTheThreadGetsNoBackendWork) {
 
 TEST(ThreadAssignmentTest, RemovalFreesTheShardsShare) {
   ThreadAssignment assignment(1);
-  ASSERT_EQ(assignment.add_volume(VolumeId{1}, 50'000, {0, true}), 0);
-  ASSERT_EQ(assignment.add_volume(VolumeId{2}, 5'000, {1, true}), ThreadAssignment::kOwnShard);
+  ASSERT_EQ(assignment.add_volume(VolumeId{1}, 66'000, {0, true}), 0);
+  ASSERT_EQ(assignment.add_volume(VolumeId{2}, 9'000, {1, true}), ThreadAssignment::kOwnShard);
   ASSERT_EQ(assignment.add_volume(VolumeId{3}, 0, {1, true}), 0);
   assignment.remove_volume(VolumeId{2});
   EXPECT_EQ(assignment.add_volume(VolumeId{4}, 0, {1, true}), ThreadAssignment::kOwnShard);

@@ -286,8 +286,9 @@ TimePoint VolumeController::find_acquisition_time() {
   const Duration silence_timeout = kHolderSilenceTimeout * (1U << exponent);
   TimePoint silence_time = contact_time + silence_timeout;
   if (const Peer* holder = find_running_holder()) {
-    const Duration lifetime =
-        std::max(kHolderAnswerLifetime, holder->state.get_silence_timeout(now));
+    // A dead holder's earlier delays must not postpone the takeover.
+    const Duration lifetime = std::clamp(holder->state.get_silence_timeout(now),
+                                         kHolderAnswerLifetime, kHolderSilenceTimeout);
     silence_time = std::clamp(holder->state.get_response_time() + lifetime, silence_time,
                               silence_time + kMaxTakeoverDeferral);
   }

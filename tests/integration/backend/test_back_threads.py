@@ -14,7 +14,7 @@ def test_volumes_beyond_a_full_back_thread_keep_their_writes(
     cluster.start("--host-shards", 3, "--host-back-threads", 1)
     volumes = [cluster.create_volume(16 * MIB, paid_iops=20000).attach() for _ in range(6)]
     log = Path(cluster.get_nodes()["host0"]["log_file"]).read_text()
-    assert log.count("does its backend work on its shard") == 3
+    assert log.count("does its backend work on its shard") == 2
     contents = {volume: random.randbytes(8 * MIB) for volume in volumes}
     for volume in volumes:
         for data in (random.randbytes(8 * MIB), contents[volume]):

@@ -345,6 +345,23 @@ TEST_F(HeartbeatTest, SilentHolderLosesItsLeaseWithinTwoSeconds) {
   EXPECT_EQ(read_record().lease().host(), mirror->name);
 }
 
+// Until the takeover, a crash of the mirror would leave the volume refused.
+TEST_F(HeartbeatTest, EarlierPauseOfADeadHolderDoesNotDelayTheTakeover) {
+  start_hosts(2, 2);
+  ASSERT_OK(write_block(*owner, 0, 1));
+  for (const Duration pause : {1100ms, 1200ms, 1300ms}) {
+    simulator->run_for(300ms);
+    cluster->set_paused(*owner, true);
+    simulator->run_for(pause);
+    cluster->set_paused(*owner, false);
+  }
+  simulator->run_for(400ms);
+  ASSERT_EQ(count_events("host.lease_taken_over"), 0U);
+  cluster->crash_node(*owner, CrashMode::kPowerLoss);
+  simulator->run_for(1900ms);
+  EXPECT_EQ(read_record().lease().host(), mirror->name);
+}
+
 // A ping reports no device.
 TEST_F(HeartbeatTest, HungDeviceIsReplacedWithoutHeartbeatsBeforeTheUpgradeIsFinalized) {
   options.is_finalized = false;

@@ -184,7 +184,7 @@ TEST_F(BackThreadsTest, ShardServesItsVolumeBesideFullThreadsUnlessItIsAClone) {
   const Shard busy_shard(threads_, 0);
   std::vector<std::unique_ptr<CommittingVolume>> volumes;
   for (std::uint64_t id = 1; id <= kThreadCount; ++id) {
-    volumes.push_back(busy_shard.open_volume(id, 60'000));
+    volumes.push_back(busy_shard.open_volume(id, 70'000));
   }
   const std::jthread other_thread([this] {
     const Shard shard(threads_, 1);
