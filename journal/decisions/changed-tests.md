@@ -469,3 +469,7 @@ The general random and rate scenarios have neither time-limited long spans nor b
 **Promises.** No invariant is weaker than at 38b6b234. The guarantees' exceptions of 1.2 s, of 19 s and for a storage failure without a manager were known issues there.
 Three stalls are longer than there, and exceed the guarantees' 200 ms: a path that passes only heartbeats, a hung device before finalization, and a pause behind long round trips.
 The first two can also exceed the 1.2 s after repeated failures. The known issues now list them.
+
+The commits through 9d83a94f changed no further assertion. `BusyMirrorIsReplaced` and `RemirroringOfTwoLostHosts*` had failed, and the product was changed for both. The second fix slows
+re-mirroring by a tenth. The rate scenarios above were not repeated after the last changes of the spans and of the failure detector.
+**At that commit one more promise was false,** by an independent tester's runs: after a pause of the owner and then its loss, the takeover could wait 3.5 s, so a crash of the mirror after 2.5 s refused the volume.
