@@ -10,8 +10,8 @@ namespace {
 
 // Each volume has commits and checkpoints at any rate, and may use spare capacity.
 constexpr std::uint64_t kBaseIops = 100;
-// The load that saturates a back thread. Backend work on a busy shard raised the write p99 from 1 to
-// 30 ms, so only the excess goes there (journal/decisions/back-threads.md).
+// The load that saturates a back thread. Backend work on a busy shard raised the write p99 from 1
+// to 30 ms, so only the excess goes there (journal/decisions/back-threads.md).
 constexpr std::uint64_t kFullThreadIops = 64'000;
 // A guest's request takes this much more time on its shard than on its back thread.
 constexpr double kGuestCostRatio = 1.2;

@@ -101,7 +101,8 @@ Future<CopyReports> CopyClient::query_hosts(Epoch fence_epoch, std::set<std::str
 Future<> CopyClient::query_host(std::string host, Query& query) const {
   auto inspection = call<proto::CopyReport>(host, query.request, kControlCall);
   if (query.detects_silence && !inspection.is_ready()) {
-    Future<> silence = get_peer_monitor().wait_until_silent(get_peer(host), shard_key_, kHeartbeatDelay);
+    Future<> silence =
+        get_peer_monitor().wait_until_silent(get_peer(host), shard_key_, kHeartbeatDelay);
     co_await wait_for_any(inspection, silence);
     if (!inspection.is_ready()) {
       ++query.silent_count;

@@ -348,9 +348,9 @@ TEST_F(HeartbeatTest, SilentHolderLosesItsLeaseWithinTwoSeconds) {
 // Until the takeover, a crash of the mirror would leave the volume refused.
 TEST_F(HeartbeatTest, EarlierPauseOfADeadHolderDoesNotDelayTheTakeover) {
   start_hosts(2, 2);
-  ASSERT_OK(write_block(*owner, 0, 1));
   for (const Duration pause : {1100ms, 1200ms, 1300ms}) {
-    simulator->run_for(300ms);
+    // Only an active shard measures its scheduling delay.
+    write_serially(300ms);
     cluster->set_paused(*owner, true);
     simulator->run_for(pause);
     cluster->set_paused(*owner, false);

@@ -27,7 +27,8 @@ class PeerMonitor {
   // Call it after each wait_for_poll() while a request to `peer` has been waiting since
   // `start_time`.
   void poll_peer(Peer& peer, TimePoint start_time, std::uint32_t shard_key);
-  // Does both, from `delay` on, until the peer is silent. The caller cancels it when its request has ended.
+  // Does both, from `delay` on, until the peer is silent. The caller cancels it when its request
+  // has ended.
   Future<> wait_until_silent(Peer& peer, std::uint32_t shard_key, Duration delay = {});
 
   // Compares a peer that lags behind `other_copy` with other partners, unless a comparison is
