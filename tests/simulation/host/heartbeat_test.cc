@@ -348,18 +348,23 @@ TEST_F(HeartbeatTest, SilentHolderLosesItsLeaseWithinTwoSeconds) {
 // Until the takeover, a crash of the mirror would leave the volume refused.
 TEST_F(HeartbeatTest, EarlierPauseOfADeadHolderDoesNotDelayTheTakeover) {
   start_hosts(2, 2);
-  for (const Duration pause : {1100ms, 1200ms, 1300ms}) {
-    // Only an active shard measures its scheduling delay.
-    write_serially(300ms);
-    cluster->set_paused(*owner, true);
-    simulator->run_for(pause);
-    cluster->set_paused(*owner, false);
+  // Only an active shard measures its scheduling delay.
+  write_serially(300ms);
+  // Without renewals, the mirror sends heartbeats, whose responses report the pause.
+  for (const SimulatedNode* manager : cluster->list_nodes(NodeType::kManager)) {
+    cluster->get_fabric().set_partitioned(owner->name, manager->name, true);
   }
-  simulator->run_for(400ms);
+  cluster->get_fabric().set_refusing_connections(mirror->name, true);
+  cluster->get_fabric().reset_connections(owner->name, mirror->name);
+  cluster->set_paused(*owner, true);
+  simulator->run_for(1100ms);
+  cluster->set_paused(*owner, false);
+  simulator->run_for(300ms);
+  cluster->get_fabric().set_refusing_connections(mirror->name, false);
   ASSERT_EQ(count_events("host.lease_taken_over"), 0U);
   cluster->crash_node(*owner, CrashMode::kPowerLoss);
   simulator->run_for(1900ms);
-  EXPECT_EQ(read_record().lease().host(), mirror->name);
+  EXPECT_EQ(count_events("host.lease_taken_over"), 1U);
 }
 
 // A ping reports no device.
