@@ -6,7 +6,7 @@ guesses and the choice. Its figures date from that decision; [docs](../docs) has
 Each file in [bugs](bugs) records one bug: its finder, its symptom, its cause, the fix or the failed attempts, its test and
 its cost. The tables omit most of them. A prefix such as `k14` is the id under which the bug was first listed. [fix-costs](decisions/fix-costs.md) has what
 the fixes cost together, and how the fixes themselves went wrong.
-`bugs/reproducers.tar.xz` has the model-written scripts, reports, leads and test reviews of the independent testers of 4020294 and of its fixes, the later ones under `094c9aa8/`, `cd8e8948/`, `19871c9e/` and `180e2933/`. They
+`bugs/reproducers.tar.xz` has the model-written scripts, reports, leads and test reviews of the independent testers of 4020294 and of its fixes, the later ones under `094c9aa8/`, `cd8e8948/`, `19871c9e/`, `180e2933/` and `cd43a031/`. They
 import the libraries of the earlier reproducers, which are not in this repository.
 
 ## Overall design
@@ -61,6 +61,7 @@ import the libraries of the earlier reproducers, which are not in this repositor
 | [read-cache-writes](decisions/read-cache-writes.md) | Fewer device writes: admission at the second miss, adjacent slots, and updates against hit rates |
 | [read-cache-runs](decisions/read-cache-runs.md) | Gathering an extent's blocks within their set, against a cache that appends |
 | [read-cache-misses](decisions/read-cache-misses.md) | Why a full host misses 22%, policies that gained nothing, and headers of 512 bytes |
+| [compiler-optimization](decisions/compiler-optimization.md) | Profile-guided and link-time optimization, which gained nothing |
 | [shard-cpu-time](decisions/shard-cpu-time.md) | What header stamps, buffer pools and direct log reads each gain |
 | [shard-choice](decisions/shard-choice.md) | Spreading volumes over shards, and why the key stays permanent |
 | [images](decisions/images.md) | Copies against layers, the cut, sharing between shards and striping |
@@ -171,6 +172,7 @@ import the libraries of the earlier reproducers, which are not in this repositor
 | [production-benchmark](decisions/production-benchmark.md) | A full host with production's ratios, and its table of time without a tracer |
 | [rate-tests](decisions/rate-tests.md) | Rate simulations on many seeds against a baseline, and independent random streams |
 | [first-checks-of-0.2.0](decisions/first-checks-of-0.2.0.md) | Two testers on the back threads, the garbage allowances and rolling upgrades |
+| [second-checks-of-0.2.0](decisions/second-checks-of-0.2.0.md) | Independent tests of spans, runs, heartbeats, attaches and backup schedules |
 | [rate-tests-review](decisions/rate-tests-review.md) | Injected regressions against the old and new rate tests, and the other tests that changed after 38b6b234 |
 | [ci-time](decisions/ci-time.md) | Precompiled headers, batched clang-tidy and ThreadSanitizer |
 | [flaky-tests](decisions/flaky-tests.md) | An integration test that failed once in CI, and the guesses that were tested |

@@ -66,6 +66,24 @@ twice the load, did their backend work on their shards. Latencies are the p50 / 
 The hypervisor withheld 2.2 cores of the machine from the first run of 3 + 1, and at most 0.2 from the others at 60,000.
 
 - **It raises the peak by a third, and does not end the backlog.** The volumes of the fullest shard fall behind instead of those of the back thread, and the median write is several times slower. The busiest
-  volume has a third of the load and cannot be divided, so a static assignment leaves one thread saturated. It was not kept.
+  volume has a third of the load and cannot be divided, so a static assignment leaves one thread saturated.
 - **Three shards can nearly serve 120,000,** by the batching of a backlog. The backend work is what does not fit: 2.5 cores where one is left.
 - The read misses double when the shards are saturated, and each miss is more work for the back thread.
+
+## Only the excess
+
+I first removed that layout, and then built it again with a rule: a new lease stays on its shard if the back thread's load exceeds a limit by more than that shard already has. So the thread and the shards share the
+excess equally. A shard that is busier with guests than the thread takes none, and a clone never stays, because other shards read its image and must reach its pacer.
+
+These are three alternating runs of `full-host --duration 40` at 60,000, on a dedicated machine. Both are 78f145e9, which has the [cheaper backend traffic](backend-traffic.md), and all served the whole load.
+
+| Limit | 4 KiB write, p50 / p99, µs | Worst window | Back thread busy |
+|---|---|---|---|
+| None | 196 / 1,262; 171 / 1,081; 185 / 1,098 | 0.93 to 0.94 | 0.93 to 0.99 |
+| 48,000, which puts a fifth of the paid rate on the shards | 232 / 28,705; 222 / 34,079; 255 / 26,214 | 0.87 to 0.89 | 0.74 to 0.77 |
+
+**A wrong guess:** that a margin for the back thread would help at 60,000. The thread now keeps up by itself, barely, and backend work on a shard that is 90% busy costs a p99 of 30 ms. The cause of that tail was not traced.
+So the limit is **64,000**, including 100 for each volume. It changes nothing at 60,000, and above it a tail of milliseconds replaces a backlog of seconds. [Where the time goes](../measurements/host-time.md) has the peak.
+
+The costs are that the rule follows paid rates and not use, so a volume can do its backend work on its shard beside an idle back thread, and that such a shard has its own connections to the storage nodes. The simulator does not run it.
+The better design would hand a shard only stateless work, such as encoding and sending a stripe, while the back thread is really saturated.
