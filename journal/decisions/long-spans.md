@@ -72,16 +72,17 @@ the former spans, the order by address and serial collection. One run had 0.23 c
 
 **The log's order saves a fifth of the device's reads, and the spans gained nothing here.** At this scale the budgets hold 1.4 s, and the saturated back thread delays destage, so no writer was steady.
 
-So saturation shortened the spans, which added to the work. Two changes followed: only budgets below 4 MiB keep their reserve under a queue, and a backlog's span takes half of the budget while
-a thread or a link is the limit. **They were not timed on a dedicated machine.**
+So saturation shortened the spans, which added to the work. Commit dbc421ed made two changes: only budgets below 4 MiB keep their reserve under a queue, and a backlog's span takes half of the budget while
+a thread or a link is the limit. **Both were removed again,** because two rate scenarios regressed with them and passed without. The small volumes of `OverloadTest/HostCpu` missed a window of 0.9 in 6 of 8 seeds,
+against 10 of 32 without them and 2 of 32 in the baseline. `StorageCpuOverloadTest.LargeMixedRequests*` had a window of 0.81 in one of 24.
 
 | | Served in `StormTest.FullHostKeepsItsRatesDuringCollection` (simulated; median) | Absorbed; stripe fill, in one overloaded run of the command above on a busy machine |
 |---|---|---|
 | 98acf307 | 0.85, of 32 seeds | |
-| Neither | 0.90, of 3 | 0.09; 0.47 |
+| **Neither** | 0.90, of 3 | 0.09; 0.47 |
 | The first | 0.91 | |
 | The second | 0.94 | |
-| **Both** | 0.94 | 0.17; 0.65 |
+| Both | 0.94 | 0.17; 0.65 |
 
 ## Decisions
 
@@ -99,7 +100,7 @@ a thread or a link is the limit. **They were not timed on a dedicated machine.**
 |---|---|---|
 | Before | 2 of 32 | 5 of 32 |
 | 42% whenever the drives are not saturated | 6 of 8 | 9 of 16 |
-| 25% also while a queue delays a budget of less than 4 s | 2 of 12 | 1 of 12 |
+| **25% also while a queue delays a budget of less than 4 s** | 2 of 12 | 1 of 12 |
 | The same only below 4 MiB, and half of the budget for a backlog (see below) | 5 of 16, later 7 of 12 | 0 of 8, later 3 of 12 |
 
 The later counts include other changes of the same day, and the cause of their rise is open. Of 16 seeds of `HostCpu`, 7 then missed with the third row, 2 without steady writers, 3 without them

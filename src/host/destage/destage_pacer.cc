@@ -10,6 +10,8 @@ namespace {
 constexpr std::uint64_t kCommitsPerBudgetCheck = 32;
 // A steady writer's budget is also checked after each such part of it.
 constexpr std::uint64_t kSteadyCheckDivisor = 64;
+// While a queue delays destage, a budget for less than this keeps most of itself as a reserve.
+constexpr double kAmpleBudgetSeconds = 4;
 // Just below the part of the budget or record limit from which admission slows writes.
 constexpr double kBehindFraction = 0.49;
 // Bounds the messages to the backend's thread that report the guest's writes at its paid rate.
@@ -134,13 +136,14 @@ void DestagePacer::update_steady_limits(const DirtyUsage& usage, std::uint64_t p
   cost_meter_.record_amount(static_cast<double>(index_.get_cost_bytes(first, metered_sequence_)),
                             now);
   steady_limits_.reset();
-  // While a queue delays destage, a budget that gains little from longer spans keeps its reserve.
+  const double cost_rate = cost_meter_.get_rate(now);
   const bool needs_reserve =
-      (has_transit_queue() || get_throttling()) && usage.budget_bytes < kMinExtendedBudgetBytes;
+      (has_transit_queue() || get_throttling()) &&
+      static_cast<double>(usage.budget_bytes) < kAmpleBudgetSeconds * cost_rate;
   if (usage.budget_bytes != 0 && !is_backend_saturated() && !needs_reserve &&
       paid_io_meter_.get_rate(now) <= static_cast<double>(paid_iops) &&
       loop_.get_cluster_version().allows(Release::kVersion2)) {
-    steady_limits_ = compute_steady_limits(usage, paid_iops, cost_meter_.get_rate(now));
+    steady_limits_ = compute_steady_limits(usage, paid_iops, cost_rate);
   }
 }
 

@@ -249,12 +249,8 @@ Sequence Destager::find_span_end() const {
       !loop_.get_cluster_version().allows(Release::kVersion2)) {
     kind = SpanKind::kShort;
   }
-  // If a thread or a link limits destage, fuller stripes gain more than even admission does.
-  const std::uint64_t budget_bytes = callbacks_.get_usage().budget_bytes;
-  const bool is_doubled =
-      has_little_space() || (pacer_.has_transit_queue() && !pacer_.is_backend_saturated() &&
-                             budget_bytes >= kMinExtendedBudgetBytes);
-  const SpanSize max_size = compute_max_span_size(kind, budget_bytes * (is_doubled ? 2 : 1));
+  const SpanSize max_size = compute_max_span_size(
+      kind, callbacks_.get_usage().budget_bytes * (has_little_space() ? 2 : 1));
   const Sequence destaged = index_.get_destaged_sequence();
   const auto counts =
       std::views::iota(std::uint64_t{1},

@@ -15,9 +15,6 @@ inline constexpr std::uint64_t kPressureDivisor = 4;
 // Admission counts at most this many records of a span as freed before the commit.
 inline constexpr std::uint64_t kMaxCreditedRecordCount = 1 << 17;
 
-// Even half of a smaller budget makes only undersized stripes.
-inline constexpr std::uint64_t kMinExtendedBudgetBytes = 4 * kMiB;
-
 // An amount of consecutive records.
 struct SpanSize {
   std::uint64_t cost_bytes = 0;
