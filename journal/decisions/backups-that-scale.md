@@ -92,3 +92,8 @@ are upper estimates. The wall times of 6 to 9 s reflect that load, so **1 GB/s i
 - Two thirds of a backup to S3 are libcrypto: MD5, SHA-256 and AES-GCM. Object Lock needs the MD5, and a bucket policy may refuse an unsigned
   payload, so both digests stay.
 - Zeroing pages was 43% of the command in a short profile, and I suspected the buffers. It was scrypt's 128 MiB and the files on tmpfs.
+
+## On an idle machine
+
+Three runs of `bench/backups.py dense --size-mib 4096 --rounds 1` at 2e971eb0, to a directory, with 32 cores for everything: a full backup took 3.9, 4.5 and 4.3 s, an unchanged one 0.4 to 0.7 s, and a
+restore 4.6, 5.9 and 5.2 s. So backups reach about 1 GB/s and restores 0.8, close to the bound above. S3 was not timed there, nor was the former release.

@@ -82,3 +82,8 @@ price of the limit, where the managers have time to spare.
 
 A clone's creation still makes three transactions and a commit of its parent's root, with a barrier for each
 read between them. A migration's pause still includes a barrier for the group table.
+
+## On an idle machine
+
+One run of `bench/storms.py --volumes 3000 --round-trip-ms 6 --racks 8 --hosts-per-rack 16 --phases forced` at 2e971eb0 created the volumes in 3.0 s, attached them in 5.1 s and force-attached them in 5.4 s, without an error.
+An attach took 43 ms of CPU time: 20 on hosts, 12 on storage nodes, 5 on managers and 5 in etcd and the proxy. That is 4 s of the 32 cores, so this machine cannot show 3 s. The managers' three threads needed 1.8 s each.
