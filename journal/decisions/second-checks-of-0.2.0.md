@@ -31,3 +31,14 @@ The detector's tester confirmed its four fixes with its own scripts. No soak ran
 - A dirty budget that shrinks during a long span may stall writes. A peer that always lags may starve another's comparison.
 - Not tested: vhost-user, spans near their limits, network jitter, finalization under load with the new detector, S3 under faults, clock jumps, more than 256 queued commands, and attaches between mixed releases.
 - The lease that an attach grants has no model check, and the messages of `lease_grant.proto` and `host_poll.proto` have no fuzz target.
+
+## Seeds
+
+At 2e971eb0, 5 of the 20,000 seeds from 7200001 fail, none with wrong data; 38b6b234 failed 8 of 19,000. They were not diagnosed, so it is unknown which are new.
+
+| Seed | Symptom |
+|---|---|
+| 7201424; 7219465 | 8.7 MB; 12 KB stay allocated without any volume |
+| 7205956 | A volume's check does not finish in 60 s |
+| 7206368 | A volume's I/O makes no progress for 120 s |
+| 7212033 | The health stays `critical` after `node abandon` |
