@@ -75,6 +75,7 @@ the former spans, the order by address and serial collection. One run had 0.23 c
 So saturation shortened the spans, which added to the work. Commit dbc421ed made two changes: only budgets below 4 MiB keep their reserve under a queue, and a backlog's span takes half of the budget while
 a thread or a link is the limit. **Both were removed again,** because two rate scenarios regressed with them and passed without. The small volumes of `OverloadTest/HostCpu` missed a window of 0.9 in 6 of 8 seeds,
 against 10 of 32 without them and 2 of 32 in the baseline. `StorageCpuOverloadTest.LargeMixedRequests*` had a window of 0.81 in one of 24.
+A later [measurement](../measurements/host-time.md) suggests that they took the back thread of `full-host` from 0.93 to 0.99 down to 0.76 to 0.82, on different machines of one type. So a version that spares small volumes is worth building.
 
 | | Served in `StormTest.FullHostKeepsItsRatesDuringCollection` (simulated; median) | Absorbed; stripe fill, in one overloaded run of the command above on a busy machine |
 |---|---|---|

@@ -150,3 +150,50 @@ was 100% busy in all. Latencies are p50 / p99 / p99.9, in µs without a unit.
 - **These runs show no gain in rate.** The medians are 58,435 against 57,332, and at twice the load 57,192 against 60,050. Both are within the baseline's range.
 - At 60,000, 36adc3be takes 18% less raw space and copies 40% more blocks. Its worst window is 0.21 to 0.35 instead of 0.
 - The hypervisor's wait was higher in the baseline's runs, above all in the first, so the lower write p50 of 36adc3be is weak evidence.
+
+## With spans, runs and backend work on the shards
+
+**785174cb includes the [longer spans of a saturated thread](../decisions/long-spans.md), which 2e971eb0 removed.** They gave fuller stripes, so the later code is slower than these runs: at 60,000 it equals the
+[runs without a limit](../decisions/back-threads.md#only-the-excess), with a write p99 of 1,081 to 1,262 µs and a back thread that is 93 to 99% busy. The baseline's two undisturbed runs below are as fast as that.
+
+```sh
+bench/performance.py full-host --duration 40 --summary
+bench/performance.py full-host --duration 10 --summary --bench-options '--rate-scale 2 --warm-up 35'
+```
+
+Three runs of each commit alternated on a dedicated 32-core machine. No read was wrong. The hypervisor's wait was 386 s in the baseline's first run, 157 s in the other's, and below 3 s otherwise.
+
+| | e0abf6f0 | 785174cb |
+|---|---|---|
+| 60,063 offered: served | 54,942; 60,062; 60,062 | 60,062; 60,063; 60,063 |
+| 4 KiB write, p50 / p99 | 11 s / 29 s; 180 / 1,221 µs; 179 / 1,221 µs | 139 / 950; 125 / 692; 150 / 1,020 µs |
+| Worst window | 0; 0.94; 0.93 | 0.93; 0.95; 0.94 |
+| Back thread busy; stripe fill; raw bytes for a live byte | 0.97 to 1; 0.53; 3.4 to 3.8 | 0.76 to 0.82; 0.61; 2.69 |
+| 119,990 offered: served, with a backlog of seconds | 44,184; 64,727; 69,321, none settled | 105,724; 92,423; 89,446, the last not settled |
+
+On the idle development machine (Zen 5), the second command served 89,904 and 88,411 at 2e971eb0, alternating with 71,992, 80,185 and 64,068 at 98acf307. Only one of those five had settled.
+
+### `full-host-large` at 785174cb
+
+One run of `--duration 40 --profile` at 60,000, in the run with 157 s of the hypervisor's wait, of which 0.04 cores fell in the measured interval. **Its tail is far worse than the 3 ms of 180e2933's one run.**
+
+| | |
+|---|---|
+| Paid IOPS served of 60,032; the limit | 60,034; 184,000 |
+| 4 KiB write, p50 / p99 / p99.9; read | 293 µs / **1.35 s** / 1.6 s; 391 µs / 1.33 s / 1.6 s |
+| Worst window | **0.02** |
+| Fill: half / 90% / all volumes, s; the limit is 8.9 | 19 / 44 / 52 |
+| Read-back, likewise; the limit is 2.6 | 41 / 41 / 43 |
+| Back thread: computing / network / device / polling / off, % | 61 / 36 / 0 / 2 / 1 |
+| Shards, likewise | 56 / 21 / 14 / 9 / 0; 45 / 23 / 13 / 19 / 0; 52 / 20 / 15 / 13 / 0 |
+| µs for a request: necessary; shards and back thread without polling | 27; 54 and 20 |
+| Sockets; TLS, on the shards + the back thread | 13.2 + 7.5; 4.6 + 3.9 |
+| Device; log and mirror; stripes and map | 8.5; 6.3; 4.2 |
+| Cache device: writes; reads a second | 60,300; 27,000 |
+| Slowest 1%: mean; before it was sent | 1.45 s; 1.42 s |
+| Waits: the copies; backend reads; rate control; log reads, % | 50; 30; 14; 5 |
+| Absorbed; stripe fill; copies for a block; read misses | 0.25; 0.85; 0.32; 22% |
+| Raw bytes for a live byte; verified reads, none wrong | 2.8, settled; 2,968,477 |
+
+The back thread is still 99% busy here, and one shard 97%. The slowest writes waited in their client behind a backlog, whose cause the samples do not show. Device operations fell by a fifth, but a request's
+CPU time did not. In each pass the last volume had a third of the data.
